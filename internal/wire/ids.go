@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+const (
+	// PartSize is the payload length of every append but a file's last, and the largest read.
+	PartSize = 16 * crypt.SealedChunkSize
+	// UploadRenewInterval is how often a gateway renews an upload that is still being written.
+	UploadRenewInterval = 5 * time.Second
+	// AcknowledgementGroups is the number of churn groups in which a file is synced before it is acknowledged.
+	AcknowledgementGroups = 3
+	// RootGroup is the ID of the Raft group that stores the directory and uptime history.
+	RootGroup = 0
+)
+
+// A volume ID is 10 bits of shard index, 24 bits of epoch and 30 bits of counter, most significant first.
+const (
+	epochBits   = 24
+	counterBits = 30
+
+	// MaxShardCount is the largest number of catalog shards.
+	MaxShardCount = 1 << (64 - epochBits - counterBits)
+	// MaxEpoch is the largest epoch; the smallest is 1.
+	MaxEpoch = 1<<epochBits - 1
+	// MaxVolumeCounter is the largest number of volumes that one shard creates in one epoch.
+	MaxVolumeCounter = 1<<counterBits - 1
+)
+
+// MakeVolumeID returns the ID of a shard's counter-th volume of an epoch.
+func MakeVolumeID(shard, epoch uint32, counter uint64) uint64 {
+	return uint64(shard)<<(epochBits+counterBits) | uint64(epoch)<<counterBits | counter
+}
+
+// GetVolumeShard returns the index of the shard that owns a volume.
+func GetVolumeShard(volumeID uint64) uint32 { return uint32(volumeID >> (epochBits + counterBits)) }
+
+// GetFileShard returns the index of the shard that owns a file.
+func GetFileShard(id crypt.FileID, shardCount uint32) uint32 {
+	return binary.BigEndian.Uint32(id[:]) % shardCount
+}
+
+// GetShardGroup returns the Raft group ID of a shard.
+func GetShardGroup(shard uint32) uint32 { return shard + 1 }

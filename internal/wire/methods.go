@@ -1,0 +1,57 @@
+// Package wire defines the calls between Holdfast's processes: their messages, method IDs and shared constants.
+//
+// Method IDs and field numbers are never reused. Every method is idempotent, so a caller may retry it.
+package wire
+
+import "github.com/selwyn-commons/holdfast/internal/link"
+
+// Methods that a gateway serves to peers.
+var (
+	Enroll = link.Method[EnrollRequest, EnrollResponse]{ID: 1, Name: "Enroll"}
+	Hello  = link.Method[HelloRequest, HelloResponse]{ID: 2, Name: "Hello"}
+)
+
+// Methods that a peer serves.
+var (
+	Ping          = link.Method[PingRequest, PeerHealth]{ID: 20, Name: "Ping"}
+	Read          = link.Method[ReadRequest, ReadResponse]{ID: 21, Name: "Read"}
+	Append        = link.Method[AppendRequest, AppendResponse]{ID: 22, Name: "Append"}
+	Remove        = link.Method[RemoveRequest, Empty]{ID: 23, Name: "Remove"}
+	Activate      = link.Method[PlacementRequest, VolumeInventory]{ID: 24, Name: "Activate"}
+	DiscardStaged = link.Method[PlacementRequest, Empty]{ID: 25, Name: "DiscardStaged"}
+	DropVolume    = link.Method[PlacementRequest, Empty]{ID: 26, Name: "DropVolume"}
+	Inventory     = link.Method[InventoryRequest, InventoryResponse]{ID: 27, Name: "Inventory"}
+	ListFiles     = link.Method[ListFilesRequest, ListFilesResponse]{ID: 28, Name: "ListFiles"}
+	Locate        = link.Method[LocateRequest, LocateResponse]{ID: 29, Name: "Locate"}
+)
+
+// Methods that a gateway serves to other servers.
+var (
+	WatchPresence = link.Method[WatchPresenceRequest, WatchPresenceResponse]{ID: 50, Name: "WatchPresence"}
+	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
+)
+
+// Methods that every coordinator serves.
+var (
+	Bootstrap      = link.Method[BootstrapRequest, Empty]{ID: 70, Name: "Bootstrap"}
+	WatchDirectory = link.Method[WatchDirectoryRequest, Directory]{ID: 71, Name: "WatchDirectory"}
+)
+
+// Methods that the root group's leader serves.
+var (
+	UpdateDirectory = link.Method[UpdateDirectoryRequest, Directory]{ID: 80, Name: "UpdateDirectory"}
+	ImportHistory   = link.Method[ImportHistoryRequest, Empty]{ID: 81, Name: "ImportHistory"}
+)
+
+// Methods that a shard's leader serves. Any replica serves Lookup.
+var (
+	Lookup         = link.Method[LookupRequest, LookupResponse]{ID: 100, Name: "Lookup"}
+	BeginUpload    = link.Method[BeginUploadRequest, BeginUploadResponse]{ID: 101, Name: "BeginUpload"}
+	CommitUpload   = link.Method[CommitUploadRequest, CommitUploadResponse]{ID: 102, Name: "CommitUpload"}
+	RenewUpload    = link.Method[GenerationRequest, Empty]{ID: 103, Name: "RenewUpload"}
+	ReportCopies   = link.Method[ReportCopiesRequest, Empty]{ID: 104, Name: "ReportCopies"}
+	DeleteFile     = link.Method[DeleteFileRequest, DeleteFileResponse]{ID: 105, Name: "DeleteFile"}
+	WatchDeletes   = link.Method[WatchDeletesRequest, WatchDeletesResponse]{ID: 106, Name: "WatchDeletes"}
+	ListCopies     = link.Method[LookupRequest, ListCopiesResponse]{ID: 107, Name: "ListCopies"}
+	GetShardStatus = link.Method[ShardRequest, ShardStatus]{ID: 108, Name: "GetShardStatus"}
+)

@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxCopyLimit         = 64
+	minHeartbeatInterval = 50 * time.Millisecond
+	minVolumeBytes       = 4 << 10
+)
+
+// NewDefaultSettings returns the settings of a production cluster with one replica per shard.
+func NewDefaultSettings() *Settings {
+	return &Settings{
+		ShardCount:          4,
+		ReplicaCount:        1,
+		Target:              8,
+		Spare:               4,
+		Floor:               3,
+		DepartureTimeoutMs:  (72 * time.Hour).Milliseconds(),
+		HeartbeatIntervalMs: (5 * time.Second).Milliseconds(),
+		MaxVolumeBytes:      256 << 20,
+	}
+}
+
+// GetDepartureTimeout returns the policy time for which an offline peer's copies count toward the limit.
+func (s *Settings) GetDepartureTimeout() time.Duration {
+	return time.Duration(s.GetDepartureTimeoutMs()) * time.Millisecond
+}
+
+// GetHeartbeatInterval returns the real time between a gateway's pings of a peer.
+func (s *Settings) GetHeartbeatInterval() time.Duration {
+	return time.Duration(s.GetHeartbeatIntervalMs()) * time.Millisecond
+}
+
+// GetCopyLimit returns target plus spare.
+func (s *Settings) GetCopyLimit() int { return int(s.GetTarget()) + int(s.GetSpare()) }
+
+// Validate returns an error that names the first setting that is out of range.
+func (s *Settings) Validate() error {
+	switch {
+	case s.GetShardCount() < 1 || s.ShardCount > MaxShardCount:
+		return fmt.Errorf("shards is %d; expected 1 to %d", s.GetShardCount(), MaxShardCount)
+	case s.ReplicaCount != 1 && s.ReplicaCount != 3 && s.ReplicaCount != 5:
+		return fmt.Errorf("replicas is %d; expected 1, 3 or 5", s.ReplicaCount)
+	case s.Target < AcknowledgementGroups:
+		return fmt.Errorf("target is %d; an upload needs at least %d copies", s.Target, AcknowledgementGroups)
+	case s.GetCopyLimit() > maxCopyLimit:
+		return fmt.Errorf("target %d plus spare %d exceeds %d", s.Target, s.Spare, maxCopyLimit)
+	case s.Floor < 1 || s.Floor > s.Target:
+		return fmt.Errorf("floor is %d; expected 1 to target (%d)", s.Floor, s.Target)
+	case s.DepartureTimeoutMs <= 0:
+		return fmt.Errorf("departure timeout is %v; expected at least 1ms", s.GetDepartureTimeout())
+	case s.GetHeartbeatInterval() < minHeartbeatInterval:
+		return fmt.Errorf("heartbeat interval is %v; expected at least %v", s.GetHeartbeatInterval(), minHeartbeatInterval)
+	case s.MaxVolumeBytes < minVolumeBytes:
+		return fmt.Errorf("maximum volume size is %d bytes; expected at least %d", s.MaxVolumeBytes, minVolumeBytes)
+	}
+	return nil
+}
+
+// NewDirectory returns the first directory of a cluster, with a random epoch.
+func NewDirectory(coordinatorAddresses []string, settings *Settings, credential *Credential) (*Directory, error) {
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	directory := &Directory{
+		Epoch:                1 + rand.Uint32N(MaxEpoch),
+		Version:              1,
+		Settings:             settings,
+		CoordinatorAddresses: coordinatorAddresses,
+		Credentials:          []*Credential{credential},
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(coordinatorAddresses)))) != len(coordinatorAddresses) {
+		return nil, fmt.Errorf("coordinator addresses %v contain a duplicate", coordinatorAddresses)
+	}
+	if err := directory.AssignGroups(); err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// AssignGroups spreads every group's voters over the coordinators. Each coordinator that is not a voter of the root
+// group is its learner, so that all have the directory and the uptime history.
+func (d *Directory) AssignGroups() error {
+	addresses, replicaCount := d.CoordinatorAddresses, int(d.Settings.ReplicaCount)
+	if len(addresses) < replicaCount {
+		return fmt.Errorf("%d replicas need as many coordinators, but there would be %d", replicaCount, len(addresses))
+	}
+	d.Groups = make([]*GroupMembers, 1+d.Settings.ShardCount)
+	for groupID := range d.Groups {
+		start := groupID % len(addresses)
+		rotated := slices.Concat(addresses[start:], addresses[:start])
+		d.Groups[groupID] = &GroupMembers{Voters: rotated[:replicaCount:replicaCount]}
+		if groupID == RootGroup {
+			d.Groups[groupID].Learners = rotated[replicaCount:]
+		}
+	}
+	return nil
+}
