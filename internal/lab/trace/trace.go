@@ -1,0 +1,161 @@
+// Package trace loads, saves, resamples and generates churn traces: the intervals in which each peer was online.
+// docs/traces.md describes the file format.
+//
+// In every Trace that this package returns, a peer's sessions are sorted, not empty, and do not overlap. Two sessions
+// touch only when the second is wiped. No method modifies its receiver, so a Trace may be read concurrently.
+package trace
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const day = 24 * time.Hour
+
+// Trace is the online history of a set of peers.
+type Trace struct {
+	Peers    []Peer
+	Duration time.Duration
+}
+
+// Peer is one volunteer's computer. The time zone and ISP are declarations, so they may be missing or wrong.
+type Peer struct {
+	ID                   string
+	TimeZoneMinutes      int
+	HasTimeZone          bool
+	ISP                  string
+	CapacityBytes        int64
+	UplinkBytesPerSecond int64
+	Sessions             []Session
+}
+
+// Session is the online interval [Start, End), measured from the trace's start.
+type Session struct {
+	Start, End time.Duration
+	// Wiped is set when the peer starts the session with an empty disk.
+	Wiped bool
+}
+
+// Event is the start or the end of a session.
+type Event struct {
+	Time time.Duration
+	// Peer is an index into Trace.Peers.
+	Peer          int
+	Online, Wiped bool
+}
+
+// ListEvents returns all events ordered by time, then by peer. Each peer's events alternate, starting with Online.
+// A session that lasts until Duration has no end event, because the end of the recording is not a departure.
+func (t *Trace) ListEvents() []Event {
+	sessionCount := 0
+	for index := range t.Peers {
+		sessionCount += len(t.Peers[index].Sessions)
+	}
+	events := make([]Event, 0, 2*sessionCount)
+	for index := range t.Peers {
+		for _, session := range t.Peers[index].Sessions {
+			events = append(events, Event{Time: session.Start, Peer: index, Online: true, Wiped: session.Wiped})
+			if session.End < t.Duration {
+				events = append(events, Event{Time: session.End, Peer: index})
+			}
+		}
+	}
+	slices.SortFunc(events, func(a, b Event) int {
+		switch {
+		case a.Time != b.Time:
+			return cmp.Compare(a.Time, b.Time)
+		case a.Peer != b.Peer:
+			return cmp.Compare(a.Peer, b.Peer)
+		case a.Online == b.Online:
+			return 0
+		case a.Online:
+			return 1
+		}
+		return -1
+	})
+	return events
+}
+
+// Resample returns a trace with peerCount peers and the same duration. A smaller trace is a random subset. A larger
+// one has every original peer, then copies with the same labels whose sessions are rotated by a whole number of days,
+// which preserves their daily pattern.
+func (t *Trace) Resample(peerCount int, seed uint64) *Trace {
+	result := &Trace{Duration: t.Duration}
+	if peerCount <= 0 || len(t.Peers) == 0 {
+		return result
+	}
+	random := rand.New(rand.NewPCG(seed, 0x7265_7361_6d70))
+	usedIDs := make(map[string]bool, peerCount)
+	dayCount := int((t.Duration + day/2) / day)
+	for round := 0; len(result.Peers) < peerCount; round++ {
+		indexes := random.Perm(len(t.Peers))[:min(len(t.Peers), peerCount-len(result.Peers))]
+		slices.Sort(indexes)
+		for _, index := range indexes {
+			peer := t.Peers[index]
+			if round > 0 && dayCount > 1 {
+				shift := time.Duration(1+random.IntN(dayCount-1)) * day
+				peer.Sessions = rotateSessions(peer.Sessions, shift, time.Duration(dayCount)*day, t.Duration)
+			} else {
+				peer.Sessions = slices.Clone(peer.Sessions)
+			}
+			for round > 0 && usedIDs[peer.ID] {
+				peer.ID = fmt.Sprintf("%s-%d", peer.ID, round)
+			}
+			usedIDs[peer.ID] = true
+			result.Peers = append(result.Peers, peer)
+		}
+	}
+	return result
+}
+
+// rotateSessions delays sessions by shift, repeats them every period, and returns the part within [0, duration).
+func rotateSessions(sessions []Session, shift, period, duration time.Duration) []Session {
+	rotated := make([]Session, 0, len(sessions)+1)
+	for _, offset := range []time.Duration{shift - period, shift} {
+		for _, session := range sessions {
+			start, end := session.Start+offset, min(min(session.End, period)+offset, duration)
+			if end > max(start, 0) {
+				rotated = append(rotated, Session{Start: max(start, 0), End: end, Wiped: session.Wiped && start >= 0})
+			}
+		}
+	}
+	return normalizeSessions(rotated)
+}
+
+// normalizeSessions sorts sessions in place and merges those that touch or overlap. A wiped session ends the one
+// before it instead of merging with it. An empty session is dropped, and its wipe applies to the next session.
+func normalizeSessions(sessions []Session) []Session {
+	slices.SortFunc(sessions, func(a, b Session) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+	})
+	merged := sessions[:0]
+	for _, session := range sessions {
+		if len(merged) == 0 || session.Start > merged[len(merged)-1].End {
+			merged = append(merged, session)
+			continue
+		}
+		previous := &merged[len(merged)-1]
+		session.End = max(session.End, previous.End)
+		if session.Wiped && session.Start > previous.Start {
+			previous.End = session.Start
+			merged = append(merged, session)
+			continue
+		}
+		previous.End, previous.Wiped = session.End, previous.Wiped || session.Wiped
+	}
+	result, isWipePending := merged[:0], false
+	for _, session := range merged {
+		isWipePending = isWipePending || session.Wiped
+		if session.End > session.Start {
+			session.Wiped, isWipePending = isWipePending, false
+			result = append(result, session)
+		}
+	}
+	if len(result) == 0 {
+		return nil
+	}
+	return result
+}
