@@ -1,0 +1,96 @@
+// Package fsutil provides crash-safe file replacement and directory locks.
+package fsutil
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/gofrs/flock"
+)
+
+// LockFileName is the file that LockDirectory creates and leaves in the directory.
+const LockFileName = "holdfast.lock"
+
+// ErrLocked is wrapped by the error of LockDirectory when the directory is already locked.
+var ErrLocked = errors.New("in use by another process")
+
+// WriteFileAtomic replaces the file at path and syncs it. After a crash, the file has either its old or its new
+// content, and a temporary file named ".<name>.tmp*" may remain beside it.
+func WriteFileAtomic(path string, data []byte, mode fs.FileMode) error {
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	err = errors.Join(writeAndSync(file, data, mode), file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(directory)
+}
+
+func writeAndSync(file *os.File, data []byte, mode fs.FileMode) error {
+	if err := file.Chmod(mode); err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+// It does nothing on Windows, where a directory that is opened for reading cannot be synced.
+func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", path, err)
+	}
+	return nil
+}
+
+// LockDirectory creates the directory if necessary and locks it exclusively, without waiting.
+// The operating system releases the lock when the process ends.
+func LockDirectory(path string) (unlock func() error, err error) {
+	if err := createDirectory(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(path, LockFileName))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock directory %s: %w", path, err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("directory %s is %w", path, ErrLocked)
+	}
+	return lock.Unlock, nil
+}
+
+// createDirectory creates a directory and its missing parents, and syncs each new entry.
+func createDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
+}

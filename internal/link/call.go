@@ -1,0 +1,124 @@
+// Package link carries unary calls in both directions over one multiplexed TLS connection.
+//
+// Messages are cut into frames, so a message never waits for a much larger one, and foreground traffic precedes
+// background traffic. A call never blocks past its context, whatever the remote side does. docs/protocol.md specifies
+// the wire format and the limits. All exported types are safe for concurrent use.
+//
+// Buffer ownership: the bytes that a handler receives or a call returns belong to the receiver. A caller may reuse
+// its request's bytes once the call returns. A handler must not modify the bytes that it has returned.
+package link
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// MaxMessageSize is the largest total length of a message's header and payload.
+const MaxMessageSize = 16 << 20
+
+// Request is the message that starts a call.
+type Request struct {
+	Method uint16
+	// Target is the ID of the peer to which a gateway forwards the request; 0 addresses the receiver.
+	Target uint64
+	// Background makes the request and its response yield to foreground traffic.
+	Background bool
+	// Header is an encoded protobuf message. Payload is bulk data, which is never parsed.
+	Header, Payload []byte
+
+	// isReceived marks a request that a Conn has read. It has its own buffer and goroutine, so Mux needs neither.
+	isReceived bool
+}
+
+// Response is the message that completes a successful call.
+type Response struct {
+	Header, Payload []byte
+}
+
+// Caller executes calls.
+type Caller interface {
+	// Call returns when the response arrives or ctx ends. In the latter case unsent frames are dropped and the
+	// handler's context is cancelled. Call does not retain the request's bytes.
+	Call(ctx context.Context, request Request) (Response, error)
+}
+
+// CallerFunc adapts a function to Caller.
+type CallerFunc func(ctx context.Context, request Request) (Response, error)
+
+// Call calls f.
+func (f CallerFunc) Call(ctx context.Context, request Request) (Response, error) {
+	return f(ctx, request)
+}
+
+// WithBackground returns a Caller whose calls have background priority.
+func WithBackground(c Caller) Caller {
+	return CallerFunc(func(ctx context.Context, request Request) (Response, error) {
+		request.Background = true
+		return c.Call(ctx, request)
+	})
+}
+
+// WithTarget returns a Caller that sets the Target of its requests to peerID.
+func WithTarget(c Caller, peerID uint64) Caller {
+	return CallerFunc(func(ctx context.Context, request Request) (Response, error) {
+		request.Target = peerID
+		return c.Call(ctx, request)
+	})
+}
+
+// Method binds a method ID to its header types. Req and Resp are protobuf struct types, not pointers.
+type Method[Req, Resp any] struct {
+	ID   uint16
+	Name string
+}
+
+// Call executes a call that has no payloads.
+func (m Method[Req, Resp]) Call(ctx context.Context, c Caller, request *Req) (*Resp, error) {
+	response, _, err := m.CallWithPayload(ctx, c, request, nil)
+	return response, err
+}
+
+// CallWithPayload executes a call and returns the response's header and payload.
+func (m Method[Req, Resp]) CallWithPayload(ctx context.Context, c Caller, request *Req, payload []byte) (*Resp, []byte, error) {
+	header, err := proto.Marshal(any(request).(proto.Message))
+	if err != nil {
+		return nil, nil, Errorf(CodeInvalid, "encode %s request: %w", m.Name, err)
+	}
+	reply, err := c.Call(ctx, Request{Method: m.ID, Header: header, Payload: payload})
+	if err != nil {
+		return nil, nil, err
+	}
+	response := new(Resp)
+	if err := proto.Unmarshal(reply.Header, any(response).(proto.Message)); err != nil {
+		return nil, nil, Errorf(CodeInvalid, "malformed %s response header: %w", m.Name, err)
+	}
+	return response, reply.Payload, nil
+}
+
+// Handle registers a handler that has no payloads. A nil response is sent as an empty one.
+func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) (*Resp, error)) {
+	m.HandleWithPayload(mux, func(ctx context.Context, request *Req, _ []byte) (*Resp, []byte, error) {
+		response, err := handler(ctx, request)
+		return response, nil, err
+	})
+}
+
+// HandleWithPayload registers a handler, and replaces any previous handler of the method.
+func (m Method[Req, Resp]) HandleWithPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
+	mux.register(m.ID, func(ctx context.Context, message Request) (Response, error) {
+		request := new(Req)
+		if err := proto.Unmarshal(message.Header, any(request).(proto.Message)); err != nil {
+			return Response{}, Errorf(CodeInvalid, "malformed %s request header: %w", m.Name, err)
+		}
+		response, payload, err := handler(ctx, request, message.Payload)
+		if err != nil {
+			return Response{}, err
+		}
+		header, err := proto.Marshal(any(response).(proto.Message))
+		if err != nil {
+			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
+		}
+		return Response{Header: header, Payload: payload}, nil
+	})
+}

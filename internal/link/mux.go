@@ -1,0 +1,105 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+)
+
+// Mux routes requests to handlers by method ID. Handlers may be registered while it serves.
+type Mux struct {
+	mu        sync.RWMutex
+	handlers  map[uint16]CallerFunc
+	forwarder Caller
+}
+
+// NewMux returns a Mux without handlers.
+func NewMux() *Mux { return &Mux{handlers: make(map[uint16]CallerFunc)} }
+
+// HandleForward registers the receiver of every request whose Target is not 0. It gets the Target unchanged.
+func (m *Mux) HandleForward(forwarder Caller) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.forwarder = forwarder
+}
+
+func (m *Mux) register(method uint16, handler CallerFunc) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.handlers[method] = handler
+}
+
+// Call runs the request's handler. An in-process call has the ownership and cancellation rules of a remote one.
+func (m *Mux) Call(ctx context.Context, request Request) (Response, error) {
+	m.mu.RLock()
+	handler, forwarder := m.handlers[request.Method], m.forwarder
+	m.mu.RUnlock()
+	switch {
+	case request.Target != 0 && forwarder == nil:
+		return Response{}, Errorf(CodeInvalid, "request has target %016x, but this process does not forward", request.Target)
+	case request.Target != 0:
+		return forwarder.Call(ctx, request)
+	case handler == nil:
+		return Response{}, newUnknownMethodError(request.Method)
+	case request.isReceived:
+		return handler(ctx, request)
+	}
+	return callInProcess(ctx, handler, request)
+}
+
+type callResult struct {
+	response Response
+	err      error
+}
+
+func callInProcess(ctx context.Context, handler Caller, request Request) (Response, error) {
+	if ctx.Err() != nil {
+		return Response{}, newContextError(ctx)
+	}
+	if err := checkMessageSize("request", len(request.Header)+len(request.Payload), MaxMessageSize); err != nil {
+		return Response{}, err
+	}
+	request.Header, request.Payload = bytes.Clone(request.Header), bytes.Clone(request.Payload)
+	results := make(chan callResult, 1)
+	go func() {
+		response, err := runHandler(ctx, handler, request)
+		response.Payload = bytes.Clone(response.Payload)
+		results <- callResult{response, err}
+	}()
+	select {
+	case result := <-results:
+		return result.response, result.err
+	case <-ctx.Done():
+		return Response{}, newContextError(ctx)
+	}
+}
+
+// runHandler converts a handler's panic or oversized response to an error.
+func runHandler(ctx context.Context, handler Caller, request Request) (response Response, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			slog.Error("handler panicked", "method", request.Method, "panic", value, "stack", string(debug.Stack()))
+			response, err = Response{}, Errorf(CodeInternal, "handler of method %d panicked", request.Method)
+		}
+	}()
+	if response, err = handler.Call(ctx, request); err == nil {
+		err = checkMessageSize("response", len(response.Header)+len(response.Payload), MaxMessageSize)
+	}
+	if err != nil {
+		return Response{}, err
+	}
+	return response, nil
+}
+
+func checkMessageSize(kind string, size, limit int) error {
+	if size > limit {
+		return Errorf(CodeInvalid, "%s has %d bytes; the limit is %d", kind, size, limit)
+	}
+	return nil
+}
+
+func newUnknownMethodError(method uint16) error {
+	return Errorf(CodeInvalid, "unknown method %d; the two sides may run different versions or roles", method)
+}
