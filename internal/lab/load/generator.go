@@ -1,0 +1,223 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxViolationExamples = 10
+	// maxSleep bounds the time that a scheduler takes to notice cancellation.
+	maxSleep = 100 * time.Millisecond
+)
+
+// Second words of the PCG seeds, which give each use of Options.Seed its own sequence.
+const (
+	streamRanking = iota + 1
+	streamReads
+	streamUploads
+)
+
+// Generator owns a set of generated files and the connections to a cluster's gateways.
+type Generator struct {
+	options       Options
+	content       *contentSource
+	pools         []*gatewayPool
+	ranking       fileRanking
+	nextFileIndex atomic.Uint64
+	requestCount  atomic.Uint64
+
+	violationMutex sync.Mutex
+	violations     Violations
+}
+
+// NewGenerator validates options. It opens no connection.
+func NewGenerator(options Options) (*Generator, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if len(options.Gateways) == 0 {
+		return nil, errors.New("gateway list is empty; expected at least 1 URL")
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	content, err := newContentSource(&options)
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{options: options, content: content, violations: Violations{CountByKind: map[string]int64{}, Examples: []string{}}}
+	g.ranking.random = rand.New(rand.NewPCG(options.Seed, streamRanking))
+	for _, baseURL := range options.Gateways {
+		pool, err := newGatewayPool(baseURL, options.Token)
+		if err != nil {
+			return nil, err
+		}
+		g.pools = append(g.pools, pool)
+	}
+	return g, nil
+}
+
+// CloseIdleConnections closes the pooled connections. The Generator stays usable.
+func (g *Generator) CloseIdleConnections() {
+	for _, pool := range g.pools {
+		pool.closeIdleConnections()
+	}
+}
+
+// RecordViolation counts a broken promise. It may be called concurrently with any method.
+func (g *Generator) RecordViolation(kind, detail string) {
+	g.violationMutex.Lock()
+	defer g.violationMutex.Unlock()
+	g.violations.Count++
+	g.violations.CountByKind[kind]++
+	if len(g.violations.Examples) < maxViolationExamples {
+		g.violations.Examples = append(g.violations.Examples, kind+": "+detail)
+		g.options.Logger.Error("violation", "kind", kind, "detail", detail)
+	}
+}
+
+// GetViolations returns the violations recorded so far.
+func (g *Generator) GetViolations() Violations {
+	g.violationMutex.Lock()
+	defer g.violationMutex.Unlock()
+	return Violations{CountByKind: maps.Clone(g.violations.CountByKind), Examples: slices.Clone(g.violations.Examples), Count: g.violations.Count}
+}
+
+// Run sends reads and uploads for Options.Duration, or until ctx ends, and waits for those in flight.
+func (g *Generator) Run(ctx context.Context) (*Report, error) {
+	if g.options.ReadRate > 0 && len(g.ranking.listFiles()) == 0 {
+		return nil, errors.New("no file is stored; call Preload before Run")
+	}
+	results := newRecorder(&g.options)
+	results.sampleStatus(g)
+	var group sync.WaitGroup
+	group.Go(func() { g.generateReads(ctx, results) })
+	group.Go(func() { g.generateUploads(ctx, results) })
+	group.Go(func() { results.monitorCluster(ctx, g) })
+	sleepUntil(ctx, results.start.Add(g.options.Duration))
+	elapsed := min(time.Since(results.start), g.options.Duration)
+	group.Wait()
+	results.sampleStatus(g)
+	report, err := results.buildReport(elapsed)
+	if err != nil {
+		return nil, err
+	}
+	report.Violations = g.GetViolations()
+	return report, nil
+}
+
+type scheduledRead struct {
+	file      file
+	scheduled time.Time
+}
+
+func (g *Generator) generateReads(ctx context.Context, results *recorder) {
+	workers := newWorkerPool(g.options.MaxInFlight, func(read scheduledRead) {
+		lag := time.Since(read.scheduled)
+		deadline := ComputeReadDeadline(read.file.size)
+		result := g.readFile(read.file, read.scheduled.Add(deadline+lateReadTimeout))
+		latency := time.Since(read.scheduled)
+		if result.cause == "" && latency > deadline {
+			result.cause = causeLate
+		}
+		results.recordRead(read, result, latency, lag)
+	})
+	defer workers.close()
+	random := rand.New(rand.NewPCG(g.options.Seed, streamReads))
+	popularityRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+	scheduleArrivals(ctx, random, g.options.ReadRate, results.start, g.options.Duration, func(scheduled time.Time) {
+		read := scheduledRead{file: g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent), scheduled: scheduled}
+		if !workers.submitTask(read) {
+			results.recordRead(read, outcome{cause: causeOverflow}, 0, time.Since(scheduled))
+		}
+	})
+}
+
+func (g *Generator) generateUploads(ctx context.Context, results *recorder) {
+	workers := newWorkerPool(g.options.MaxInFlight, func(scheduled time.Time) {
+		created := g.content.createFile(g.nextFileIndex.Add(1) - 1)
+		result := g.uploadFile(created)
+		if result.cause == "" {
+			g.ranking.addFile(created)
+		}
+		results.recordUpload(scheduled, created.size, result)
+	})
+	defer workers.close()
+	random := rand.New(rand.NewPCG(g.options.Seed, streamUploads))
+	scheduleArrivals(ctx, random, g.options.UploadRate, results.start, g.options.Duration, func(scheduled time.Time) {
+		if !workers.submitTask(scheduled) {
+			results.recordUpload(scheduled, 0, outcome{cause: causeOverflow})
+		}
+	})
+}
+
+// scheduleArrivals calls dispatch at each arrival of a Poisson process. When it runs late, it catches up and skips none.
+func scheduleArrivals(ctx context.Context, random *rand.Rand, rate float64, start time.Time, duration time.Duration, dispatch func(scheduled time.Time)) {
+	if rate == 0 {
+		return
+	}
+	for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
+		scheduled := start.Add(time.Duration(seconds * float64(time.Second)))
+		if !sleepUntil(ctx, scheduled) {
+			return
+		}
+		dispatch(scheduled)
+	}
+}
+
+// sleepUntil returns false when ctx has ended.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	for ctx.Err() == nil {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		time.Sleep(min(remaining, maxSleep))
+	}
+	return false
+}
+
+// workerPool runs each task at once, on up to limit reused goroutines. One goroutine submits.
+type workerPool[Task any] struct {
+	tasks        chan Task
+	runTask      func(Task)
+	count, limit int
+	group        sync.WaitGroup
+}
+
+func newWorkerPool[Task any](limit int, runTask func(Task)) *workerPool[Task] {
+	return &workerPool[Task]{tasks: make(chan Task), runTask: runTask, limit: limit}
+}
+
+// submitTask returns false when limit tasks are running.
+func (p *workerPool[Task]) submitTask(task Task) bool {
+	select {
+	case p.tasks <- task:
+		return true
+	default:
+	}
+	if p.count == p.limit {
+		return false
+	}
+	p.count++
+	p.group.Go(func() {
+		p.runTask(task)
+		for next := range p.tasks {
+			p.runTask(next)
+		}
+	})
+	return true
+}
+
+func (p *workerPool[Task]) close() {
+	close(p.tasks)
+	p.group.Wait()
+}

@@ -1,0 +1,97 @@
+// Package load generates open-loop HTTP traffic against a cluster and checks every answer.
+//
+// Requests arrive as a Poisson process whatever the cluster does, and latency is measured from each request's
+// scheduled time. File content is an AES-CTR key stream under a key that is random for each Generator, so it is fresh,
+// incompressible and checked without being stored. A Generator's Preload, Run and Audit are called one at a time.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+)
+
+const (
+	// DefaultMeanFileSize is the default of Options.MeanFileSize.
+	DefaultMeanFileSize = 16 << 10
+
+	maxMeanFileSize = 1 << 30
+	maxRate         = 10_000_000
+	maxHourCount    = 10_000
+	// lateReadTimeout is how long a read continues after its deadline, so that late bodies are measured and checked.
+	lateReadTimeout = 4 * time.Second
+	// uploadTimeout is added to a file's read deadline to give the timeout of its upload.
+	uploadTimeout = 30 * time.Second
+)
+
+// Options describes the traffic.
+type Options struct {
+	// Gateways are base URLs; requests rotate over them.
+	Gateways []string `json:"-"`
+	Token    string   `json:"-"`
+	// FileCount is the number of files that Preload uploads.
+	FileCount    int   `json:"files"`
+	MeanFileSize int64 `json:"mean_file_size"`
+	// FixedSize gives every file MeanFileSize bytes instead of a log-normal size.
+	FixedSize bool `json:"fixed_size"`
+	// ZipfExponent skews popularity; 0 is uniform.
+	ZipfExponent float64 `json:"zipf"`
+	// ReadRate and UploadRate are requests per second.
+	ReadRate   float64 `json:"read_rate"`
+	UploadRate float64 `json:"upload_rate"`
+	// MaxInFlight bounds concurrent reads and, separately, concurrent uploads.
+	MaxInFlight int `json:"max_in_flight"`
+	// Seed determines sizes, arrival times and popularity, but not content.
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"-"`
+	// TimeScale is trace seconds per real second; it sets the length of the report's hours.
+	TimeScale float64 `json:"-"`
+	// RetryTimeout is how long Preload and Audit retry without any success before they give up.
+	RetryTimeout time.Duration `json:"-"`
+	// OnAcknowledged, when set, receives the hash of each acknowledged upload. It must not block.
+	OnAcknowledged func(hash [32]byte) `json:"-"`
+	// Logger receives progress; nil discards it.
+	Logger *slog.Logger `json:"-"`
+}
+
+// NewDefaultOptions returns the defaults of the load command.
+func NewDefaultOptions() Options {
+	return Options{
+		FileCount: 1000, MeanFileSize: DefaultMeanFileSize, ZipfExponent: 0.9, ReadRate: 1000, UploadRate: 10,
+		MaxInFlight: 4096, Seed: 1, Duration: time.Minute, TimeScale: 1, RetryTimeout: 30 * time.Second,
+	}
+}
+
+// Validate returns an error that names the first traffic parameter that is out of range.
+func (o *Options) Validate() error {
+	switch {
+	case o.FileCount < 0:
+		return fmt.Errorf("files is %d; expected at least 0", o.FileCount)
+	case o.FileCount == 0 && o.ReadRate > 0:
+		return errors.New("files is 0; reads need at least 1 preloaded file")
+	case o.MeanFileSize < minFileSize || o.MeanFileSize > maxMeanFileSize:
+		return fmt.Errorf("mean file size is %d bytes; expected %d to %d", o.MeanFileSize, minFileSize, maxMeanFileSize)
+	case !(o.ZipfExponent >= 0 && o.ZipfExponent <= 4):
+		return fmt.Errorf("zipf exponent is %v; expected 0 to 4", o.ZipfExponent)
+	case !(o.ReadRate >= 0 && o.ReadRate <= maxRate):
+		return fmt.Errorf("read rate is %v; expected 0 to %d per second", o.ReadRate, maxRate)
+	case !(o.UploadRate >= 0 && o.UploadRate <= maxRate):
+		return fmt.Errorf("upload rate is %v; expected 0 to %d per second", o.UploadRate, maxRate)
+	case o.MaxInFlight < 1:
+		return fmt.Errorf("max in flight is %d; expected at least 1", o.MaxInFlight)
+	case !(o.TimeScale > 0) || math.IsInf(o.TimeScale, 0):
+		return fmt.Errorf("time scale is %v; expected a positive number", o.TimeScale)
+	case o.Duration <= 0:
+		return fmt.Errorf("duration is %v; expected a positive duration", o.Duration)
+	case o.Duration.Hours()*o.TimeScale > maxHourCount:
+		return fmt.Errorf("duration %v at time scale %v exceeds %d trace hours", o.Duration, o.TimeScale, maxHourCount)
+	}
+	return nil
+}
+
+// ComputeReadDeadline returns the time within which a read of size bytes must finish: 1 s plus 2 s per MB.
+func ComputeReadDeadline(size int64) time.Duration {
+	return time.Second + time.Duration(size)*2*time.Microsecond
+}

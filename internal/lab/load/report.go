@@ -1,0 +1,128 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Violations counts broken promises.
+type Violations struct {
+	CountByKind map[string]int64 `json:"violations_by_kind"`
+	// Examples describes the first few.
+	Examples []string `json:"violation_examples"`
+	Count    int64    `json:"violations"`
+}
+
+// Err returns nil when there is no violation.
+func (v Violations) Err() error {
+	if v.Count == 0 {
+		return nil
+	}
+	return fmt.Errorf("violations is %d, expected 0; the first is %s", v.Count, v.Examples[0])
+}
+
+// HourReport covers the requests scheduled, and the status samples taken, in one trace hour since the start of the run.
+type HourReport struct {
+	Hour                  int     `json:"hour"`
+	ReadCount             int64   `json:"reads"`
+	MissCount             int64   `json:"misses"`
+	MissRate              float64 `json:"miss_rate"`
+	P50Milliseconds       float64 `json:"p50_ms"`
+	P99Milliseconds       float64 `json:"p99_ms"`
+	UploadCount           int64   `json:"uploads"`
+	RefusedUploadCount    int64   `json:"uploads_refused"`
+	PeersOnline           int64   `json:"peers_online"`
+	RepairBytes           int64   `json:"repair_bytes"`
+	WorstUnreachableShare float64 `json:"worst_unreachable_share"`
+}
+
+// Report is the result of a run. The fields are ordered so that the end of its JSON holds the headline figures.
+type Report struct {
+	Hours []HourReport `json:"hours"`
+	// The histograms hold microseconds in HdrHistogram's compressed V2 encoding, and can be merged across runs.
+	ReadHistogram   string `json:"read_histogram"`
+	UploadHistogram string `json:"upload_histogram"`
+
+	Seconds     float64 `json:"duration_s"`
+	HourSeconds float64 `json:"hour_s"`
+	// ScheduleLagP99Milliseconds is the generator's own delay in starting reads. Latencies include it.
+	ScheduleLagP99Milliseconds float64 `json:"schedule_lag_p99_ms"`
+	ConnectionRetryCount       int64   `json:"connection_retries"`
+	Violations
+
+	UploadCount int64 `json:"uploads"`
+	// RefusedUploadCount counts every upload that was not acknowledged; RefusalCauses says why.
+	RefusedUploadCount    int64            `json:"uploads_refused"`
+	RefusedUploadShare    float64          `json:"uploads_refused_share"`
+	RefusalCauses         map[string]int64 `json:"upload_refusal_causes"`
+	UploadedBytes         int64            `json:"uploaded_bytes"`
+	UploadP50Milliseconds float64          `json:"upload_p50_ms"`
+	UploadP99Milliseconds float64          `json:"upload_p99_ms"`
+
+	// The cluster's figures come from /v1/status, and mean nothing when StatusSampleCount is 0.
+	StatusSampleCount     int64   `json:"status_samples"`
+	StatusErrorCount      int64   `json:"status_errors"`
+	FileCount             int64   `json:"file_count"`
+	StoredBytes           int64   `json:"stored_bytes"`
+	WrittenBytesTotal     int64   `json:"written_bytes_total"`
+	WrittenBytes          int64   `json:"written_bytes"`
+	CompletionBytes       int64   `json:"completion_bytes"`
+	CopiesPerFile         float64 `json:"copies_per_file"`
+	MaxCountedCopies      int64   `json:"max_counted_copies"`
+	MaxOverLimitFiles     int64   `json:"max_over_limit_files"`
+	MeanUnreachableShare  float64 `json:"mean_unreachable_share"`
+	WorstUnreachableShare float64 `json:"worst_unreachable_share"`
+
+	ReadCount int64 `json:"reads"`
+	// ReadsPerSecond and ReadBytesPerSecond count only reads that were correct and met their deadline.
+	ReadsPerSecond     float64          `json:"reads_per_s"`
+	ReadBytesPerSecond float64          `json:"read_bytes_per_s"`
+	CacheHitRate       float64          `json:"cache_hit_rate"`
+	P50Milliseconds    float64          `json:"p50_ms"`
+	P99Milliseconds    float64          `json:"p99_ms"`
+	P999Milliseconds   float64          `json:"p999_ms"`
+	MaxMilliseconds    float64          `json:"max_ms"`
+	MissCauses         map[string]int64 `json:"miss_causes"`
+	MissCount          int64            `json:"misses"`
+	WorstHour          int              `json:"worst_hour"`
+	WorstHourMissRate  float64          `json:"worst_hour_miss_rate"`
+	MissRate           float64          `json:"miss_rate"`
+	RepairBytes        int64            `json:"repair_bytes"`
+}
+
+// WriteSummary prints the report for a person, with the miss rate and repair bytes last.
+func (r *Report) WriteSummary(writer io.Writer) error {
+	var text strings.Builder
+	addRow := func(label, format string, values ...any) {
+		fmt.Fprintf(&text, "%-20s%s\n", label, fmt.Sprintf(format, values...))
+	}
+	addRow("Reads", "%d in %.0f s (%.0f/s in time), %.1f%% from cache", r.ReadCount, r.Seconds, r.ReadsPerSecond, 100*r.CacheHitRate)
+	addRow("Read latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.0f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
+	addRow("Uploads", "%d, %d refused%s; p50 %.1f ms, p99 %.1f ms", r.UploadCount, r.RefusedUploadCount, formatCounts(r.RefusalCauses), r.UploadP50Milliseconds, r.UploadP99Milliseconds)
+	addRow("Violations", "%d%s", r.Count, formatCounts(r.CountByKind))
+	if r.StatusSampleCount > 0 {
+		addRow("Stored", "%s in %d files; %s written in all copies", formatBytes(r.StoredBytes), r.FileCount, formatBytes(r.WrittenBytesTotal))
+		addRow("Copies per file", "%.2f mean, %d max", r.CopiesPerFile, r.MaxCountedCopies)
+		addRow("Unreachable files", "%.4f%% mean, %.4f%% worst", 100*r.MeanUnreachableShare, 100*r.WorstUnreachableShare)
+	}
+	addRow("Miss rate", "%.6f, %d misses%s; %.6f in the worst hour (%d)", r.MissRate, r.MissCount, formatCounts(r.MissCauses), r.WorstHourMissRate, r.WorstHour)
+	if r.StatusSampleCount > 0 {
+		addRow("Repair bytes", "%d (%s), and %s to complete initial copies", r.RepairBytes, formatBytes(r.RepairBytes), formatBytes(r.CompletionBytes))
+	} else {
+		addRow("Repair bytes", "unknown: every request for /v1/status failed")
+	}
+	_, err := io.WriteString(writer, text.String())
+	return err
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatCounts(counts map[string]int64) string {
+	if len(counts) == 0 {
+		return ""
+	}
+	return " " + strings.TrimPrefix(fmt.Sprint(counts), "map")
+}

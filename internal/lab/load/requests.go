@@ -1,0 +1,189 @@
+package load
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Causes of a missed read or a failed upload. An unexpected HTTP status is reported as "status_CODE".
+const (
+	causeLate        = "late"
+	causeTimeout     = "timeout"
+	causeUnavailable = "unavailable"
+	causeConnection  = "connection"
+	causeOverflow    = "overflow"
+	causeViolation   = "violation"
+)
+
+// Kinds of violation.
+const (
+	violationWrongBytes           = "wrong_bytes"
+	violationTruncatedBody        = "truncated_body"
+	violationWrongLength          = "wrong_length"
+	violationNotFound             = "not_found"
+	violationWrongAcknowledgement = "wrong_acknowledgement"
+	violationUnreadable           = "unreadable_in_audit"
+)
+
+const queryTimeout = 5 * time.Second
+
+// outcome is the result of a read or an upload. An empty cause means success.
+type outcome struct {
+	cause    string
+	detail   string
+	cacheHit bool
+	retried  bool
+}
+
+// sendWithRetry sends r to the next gateway and, after a connection failure, once more to the one after it.
+// isFinal reports whether an error is the gateway's answer rather than a connection failure.
+func (g *Generator) sendWithRetry(r *request, deadline time.Time, isFinal func(*gatewayPool, error) bool) (retried bool, err error) {
+	first := g.requestCount.Add(1)
+	for attempt := range uint64(2) {
+		pool := g.pools[(first+attempt)%uint64(len(g.pools))]
+		err = pool.sendRequest(r, deadline)
+		if err == nil || !time.Now().Before(deadline) || (isFinal != nil && isFinal(pool, err)) {
+			return attempt > 0, err
+		}
+		pool.closeIdleConnections()
+	}
+	return true, err
+}
+
+func classifyFailure(err error, deadline time.Time, status int, body []byte) (cause, detail string) {
+	switch {
+	case err != nil && !time.Now().Before(deadline):
+		return causeTimeout, err.Error()
+	case err != nil:
+		return causeConnection, err.Error()
+	case status == http.StatusServiceUnavailable:
+		cause = causeUnavailable
+	default:
+		cause = fmt.Sprintf("status_%d", status)
+	}
+	return cause, fmt.Sprintf("status %d: %.300s", status, body)
+}
+
+// readFile fetches and checks one file, and records any violation.
+func (g *Generator) readFile(f file, deadline time.Time) outcome {
+	var (
+		result    outcome
+		status    int
+		errorBody []byte
+		violation string
+	)
+	r := request{method: http.MethodGet, path: "/v1/files/" + hex.EncodeToString(f.hash[:])}
+	r.handleResponse = func(response *http.Response) (err error) {
+		if status = response.StatusCode; status != http.StatusOK {
+			errorBody, err = readSmallBody(response)
+			return err
+		}
+		result.cacheHit = response.Header.Get("X-Cache") == "hit"
+		return g.content.verifyContent(response.Body, f)
+	}
+	retried, err := g.sendWithRetry(&r, deadline, func(pool *gatewayPool, err error) bool {
+		// A gateway that dies cannot finish its responses; one that still serves has no reason to cut a body short.
+		if status == http.StatusOK && errors.Is(err, io.ErrUnexpectedEOF) && isHealthy(pool, deadline) {
+			violation = violationTruncatedBody
+		}
+		status = 0
+		return violation != "" || errors.Is(err, errWrongBytes) || errors.Is(err, errWrongLength)
+	})
+	result.retried = retried
+	switch {
+	case errors.Is(err, errWrongBytes):
+		violation = violationWrongBytes
+	case errors.Is(err, errWrongLength):
+		violation = violationWrongLength
+	case status == http.StatusNotFound:
+		violation = violationNotFound
+	}
+	if violation != "" {
+		g.RecordViolation(violation, fmt.Sprintf("GET %s (%d bytes)", r.path, f.size))
+		result.cause = causeViolation
+	} else if err != nil || status != http.StatusOK {
+		result.cause, result.detail = classifyFailure(err, deadline, status, errorBody)
+	}
+	return result
+}
+
+func isHealthy(pool *gatewayPool, deadline time.Time) bool {
+	pool.closeIdleConnections()
+	var status int
+	err := pool.sendRequest(&request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
+		status = response.StatusCode
+		_, err := readSmallBody(response)
+		return err
+	}}, deadline)
+	return err == nil && status == http.StatusOK
+}
+
+// uploadFile stores one file, checks the acknowledgement, and records any violation.
+func (g *Generator) uploadFile(f file) outcome {
+	var (
+		status int
+		body   []byte
+	)
+	deadline := time.Now().Add(uploadTimeout + ComputeReadDeadline(f.size))
+	retried, err := g.sendWithRetry(&request{
+		method: http.MethodPut, path: "/v1/files", bodySize: f.size,
+		writeBody: func(writer io.Writer) error { return g.content.writeContent(writer, f) },
+		handleResponse: func(response *http.Response) (err error) {
+			status = response.StatusCode
+			body, err = readSmallBody(response)
+			return err
+		},
+	}, deadline, nil)
+	result := outcome{retried: retried}
+	if err != nil || (status != http.StatusOK && status != http.StatusCreated) {
+		result.cause, result.detail = classifyFailure(err, deadline, status, body)
+		return result
+	}
+	var acknowledgement struct {
+		SHA256 string `json:"sha256"`
+		Size   int64  `json:"size"`
+	}
+	if json.Unmarshal(body, &acknowledgement) != nil || acknowledgement.SHA256 != hex.EncodeToString(f.hash[:]) || acknowledgement.Size != f.size {
+		result.cause, result.detail = causeViolation, fmt.Sprintf("expected sha256 %x and size %d, got %.300s", f.hash, f.size, body)
+		g.RecordViolation(violationWrongAcknowledgement, result.detail)
+	} else if g.options.OnAcknowledged != nil {
+		g.options.OnAcknowledged(f.hash)
+	}
+	return result
+}
+
+// StatusError is the error of FetchJSON for an HTTP status other than 200.
+type StatusError struct {
+	Code int
+	Body string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %.300s", e.Code, e.Body) }
+
+// FetchJSON decodes a gateway's answer to GET path into value. It may be called concurrently with any method.
+func (g *Generator) FetchJSON(path string, value any) error {
+	var (
+		status int
+		body   []byte
+	)
+	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *http.Response) (err error) {
+		status = response.StatusCode
+		body, err = readSmallBody(response)
+		return err
+	}}, time.Now().Add(queryTimeout), nil)
+	if err == nil && status != http.StatusOK {
+		err = &StatusError{Code: status, Body: string(body)}
+	}
+	if err == nil {
+		err = json.Unmarshal(body, value)
+	}
+	if err != nil {
+		return fmt.Errorf("GET %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// maxIdleTime is below common server idle timeouts, so that a pooled connection is not closed during reuse.
+	maxIdleTime = 20 * time.Second
+	// dialTimeout leaves time for the retry on another gateway.
+	dialTimeout = 2 * time.Second
+	// maxJSONBytes bounds every response body that is not file content.
+	maxJSONBytes = 1 << 20
+)
+
+// gatewayPool keeps HTTP/1.1 connections to one gateway. Each exchange runs on its caller's goroutine, without the two
+// extra goroutines per connection and the hidden retries of http.Transport. The callers bound the connection count.
+type gatewayPool struct {
+	address string
+	useTLS  bool
+	// headerText is the end of the request line and the headers common to all requests.
+	headerText string
+
+	mutex sync.Mutex
+	idle  []*connection
+}
+
+type connection struct {
+	net.Conn
+	reader        *bufio.Reader
+	requestBuffer []byte
+	idleSince     time.Time
+}
+
+// request is one HTTP exchange. handleResponse returns nil only after it has consumed the body.
+type request struct {
+	method, path   string
+	bodySize       int64
+	writeBody      func(io.Writer) error
+	handleResponse func(*http.Response) error
+}
+
+func newGatewayPool(baseURL, token string) (*gatewayPool, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") || strings.Trim(parsed.Path, "/") != "" {
+		return nil, fmt.Errorf("gateway URL is %q; expected http://HOST:PORT or https://HOST:PORT", baseURL)
+	}
+	if strings.ContainsAny(token, "\r\n") {
+		return nil, fmt.Errorf("token for gateway %s contains a line break", baseURL)
+	}
+	pool := &gatewayPool{address: parsed.Host, useTLS: parsed.Scheme == "https", headerText: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\n"}
+	if parsed.Port() == "" {
+		pool.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
+	}
+	if token != "" {
+		pool.headerText += "Authorization: Bearer " + token + "\r\n"
+	}
+	return pool, nil
+}
+
+func (p *gatewayPool) acquireConnection(deadline time.Time) (*connection, error) {
+	p.mutex.Lock()
+	var conn *connection
+	if last := len(p.idle) - 1; last >= 0 {
+		conn, p.idle = p.idle[last], p.idle[:last]
+	}
+	p.mutex.Unlock()
+	if conn != nil {
+		if time.Since(conn.idleSince) < maxIdleTime {
+			return conn, nil
+		}
+		_ = conn.Close()
+		p.closeIdleConnections()
+	}
+	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
+	dial := dialer.DialContext
+	if p.useTLS {
+		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
+	}
+	socket, err := dial(context.Background(), "tcp", p.address)
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 16<<10)}, nil
+}
+
+func (p *gatewayPool) closeIdleConnections() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle = nil
+	p.mutex.Unlock()
+	for _, conn := range idle {
+		_ = conn.Close()
+	}
+}
+
+// sendRequest returns a transport error or the error of r.handleResponse.
+func (p *gatewayPool) sendRequest(r *request, deadline time.Time) error {
+	conn, err := p.acquireConnection(deadline)
+	if err != nil {
+		return err
+	}
+	reusable, err := p.runExchange(conn, r, deadline)
+	if !reusable {
+		_ = conn.Close()
+		return err
+	}
+	conn.idleSince = time.Now()
+	p.mutex.Lock()
+	p.idle = append(p.idle, conn)
+	p.mutex.Unlock()
+	return nil
+}
+
+func (p *gatewayPool) runExchange(conn *connection, r *request, deadline time.Time) (reusable bool, err error) {
+	if err := conn.SetDeadline(deadline); err != nil {
+		return false, err
+	}
+	text := append(append(conn.requestBuffer[:0], r.method...), ' ')
+	text = append(append(text, r.path...), p.headerText...)
+	if r.writeBody != nil {
+		text = append(strconv.AppendInt(append(text, "Content-Length: "...), r.bodySize, 10), "\r\n"...)
+	}
+	conn.requestBuffer = append(text, "\r\n"...)
+	if _, err := conn.Write(conn.requestBuffer); err != nil {
+		return false, err
+	}
+	var writeErr error
+	if r.writeBody != nil {
+		// A gateway may refuse an upload before it has read the body, so a response can follow a write error.
+		writeErr = r.writeBody(conn.Conn)
+	}
+	response, err := http.ReadResponse(conn.reader, nil) //nolint:bodyclose // The connection owns the body.
+	if err != nil {
+		return false, err
+	}
+	err = r.handleResponse(response)
+	return err == nil && writeErr == nil && !response.Close, err
+}
+
+// readSmallBody reads a body that is not file content.
+func readSmallBody(response *http.Response) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxJSONBytes+1))
+	if err == nil && len(body) > maxJSONBytes {
+		return nil, fmt.Errorf("body of status %d exceeds %d bytes", response.StatusCode, maxJSONBytes)
+	}
+	return body, err
+}
