@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// attempt is one request to one gateway.
+//
+// A gateway verifies a whole response before it sends the header, which takes minutes for a large file, so no fixed
+// timeout fits. A request that makes no progress is instead cancelled when its gateway fails to answer a probe.
+type attempt struct {
+	ctx         context.Context
+	client      *Client
+	gateway     string
+	hasProgress atomic.Bool
+}
+
+func (c *Client) runAttempt(parent context.Context, gateway string, operation func(*attempt) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	current := &attempt{ctx: ctx, client: c, gateway: gateway}
+	var monitor sync.WaitGroup
+	monitor.Go(func() { cancel(current.waitForFailure()) })
+	defer monitor.Wait()
+	defer cancel(nil)
+	err := operation(current)
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// waitForFailure returns an error once the gateway is unresponsive, or nil when the attempt ends.
+func (a *attempt) waitForFailure() error {
+	ticker := time.NewTicker(a.client.options.ProbeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-a.ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if !a.hasProgress.Swap(false) && !a.probeGateway() && !a.hasProgress.Load() {
+			return fmt.Errorf("gateway %s stopped responding", a.gateway)
+		}
+	}
+}
+
+// probeGateway reports whether the gateway sends any HTTP response.
+func (a *attempt) probeGateway() bool {
+	ctx, cancel := context.WithTimeout(a.ctx, a.client.options.ProbeInterval)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, a.gateway+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := a.client.options.HTTPClient.Do(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return true
+}
+
+// send returns a 2xx response, or an *Error for any other status. prepare may be nil.
+func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(a.ctx, method, a.gateway+path, nil)
+	if err != nil {
+		return nil, permanentError{err}
+	}
+	if token := a.client.options.Token; token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if prepare != nil {
+		prepare(request)
+	}
+	response, err := a.client.options.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		return nil, parseError(response)
+	}
+	return response, nil
+}
+
+// trackReader returns a reader whose reads count as progress of the attempt.
+func (a *attempt) trackReader(reader io.Reader) io.Reader { return progressReader{reader, a} }
+
+type progressReader struct {
+	reader  io.Reader
+	attempt *attempt
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	r.attempt.hasProgress.Store(true)
+	return count, err
+}

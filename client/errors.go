@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrNotFound means that the file is unknown or deleted.
+	ErrNotFound = errors.New("file not found")
+	// ErrUnavailable means that no gateway could complete the operation now. A refused upload is one case.
+	ErrUnavailable = errors.New("service unavailable")
+	// ErrDenied means that the token is missing, wrong or read-only.
+	ErrDenied = errors.New("access denied")
+	// ErrReferenced means that names still refer to the file.
+	ErrReferenced = errors.New("file is referenced by names")
+	// ErrTooLarge means that the file exceeds the gateway's size limit.
+	ErrTooLarge = errors.New("file too large")
+	// ErrHashMismatch means that the transferred bytes do not have the expected SHA-256.
+	ErrHashMismatch = errors.New("SHA-256 mismatch")
+	// ErrInvalidHash means that an argument is not a hexadecimal SHA-256.
+	ErrInvalidHash = errors.New("invalid SHA-256")
+)
+
+// Error is an error response of a gateway.
+type Error struct {
+	// Code is a stable identifier, such as "not_found".
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// StatusCode is the HTTP status.
+	StatusCode int `json:"-"`
+	// RetryAfter is the response's Retry-After, or zero.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
+
+// Unwrap returns the package's error variable that corresponds to the status, or nil.
+func (e *Error) Unwrap() error {
+	switch e.StatusCode {
+	case http.StatusNotFound:
+		// A 404 of a wrong base URL says nothing about the file.
+		if e.Code == "not_found" {
+			return ErrNotFound
+		}
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return ErrDenied
+	case http.StatusConflict:
+		return ErrReferenced
+	case http.StatusRequestEntityTooLarge:
+		return ErrTooLarge
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return ErrUnavailable
+	}
+	if e.StatusCode >= http.StatusInternalServerError {
+		return ErrUnavailable
+	}
+	return nil
+}
+
+// ErrorCodeHeader repeats an error's code, because a response to HEAD has no body.
+const ErrorCodeHeader = "X-Error-Code"
+
+func parseError(response *http.Response) *Error {
+	result := &Error{}
+	if decodeJSON(response, result) != nil || result.Message == "" {
+		result = &Error{
+			Code:    response.Header.Get(ErrorCodeHeader),
+			Message: fmt.Sprintf("%s %s: %s", response.Request.Method, response.Request.URL, http.StatusText(response.StatusCode)),
+		}
+	}
+	result.StatusCode = response.StatusCode
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		result.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return result
+}
+
+// permanentError marks a failure that another gateway cannot fix.
+type permanentError struct{ error }

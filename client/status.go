@@ -1,0 +1,67 @@
+package client
+
+import "context"
+
+// Status summarizes a cluster. It is the body of GET /v1/status.
+type Status struct {
+	PeersOnline int64 `json:"peers_online"`
+	PeersKnown  int64 `json:"peers_known"`
+	// ChurnGroupsOnline counts the churn groups with an online peer that accepts copies.
+	ChurnGroupsOnline int64 `json:"churn_groups_online"`
+	FileCount         int64 `json:"file_count"`
+	// StoredBytes is the sum of the files' sizes, each counted once.
+	StoredBytes int64 `json:"stored_bytes"`
+	VolumeCount int64 `json:"volume_count"`
+	// RepairBytesTotal includes the bytes of cancelled and failed transfers.
+	RepairBytesTotal int64 `json:"repair_bytes_total"`
+	// CompletionBytesTotal counts the bytes read to deliver initial copies to holders that missed an upload.
+	CompletionBytesTotal int64 `json:"completion_bytes_total"`
+	// WrittenBytesTotal counts the bytes of every copy confirmed on a peer.
+	WrittenBytesTotal int64 `json:"written_bytes_total"`
+	// FilesByReachableCopies has, at index i, the number of files with i reachable copies.
+	FilesByReachableCopies []int64 `json:"files_by_reachable_copies"`
+	UnreachableFiles       int64   `json:"unreachable_files"`
+	// MeanCountedCopies and MaxCountedCopies count copies on online and recently departed peers.
+	MeanCountedCopies float64 `json:"mean_counted_copies"`
+	MaxCountedCopies  int64   `json:"max_counted_copies"`
+	// OverLimitFiles counts the files above the copy limit because a returning copy cannot be dropped yet.
+	OverLimitFiles   int64 `json:"over_limit_files"`
+	ActiveTransfers  int64 `json:"active_transfers"`
+	AcceptingUploads bool  `json:"accepting_uploads"`
+}
+
+// CopyList is the body of GET /v1/files/{sha256}/copies.
+type CopyList struct {
+	// FileID is the name under which peers store the file.
+	FileID string `json:"file_id"`
+	Copies []Copy `json:"copies"`
+}
+
+// Copy is one copy of a file.
+type Copy struct {
+	// Peer is the holder's name.
+	Peer string `json:"peer"`
+	// PeerID is the holder's ID in hexadecimal; names need not be unique.
+	PeerID     string `json:"peer_id"`
+	ChurnGroup string `json:"churn_group"`
+	// State is online, departed, expired or rejoining.
+	State string `json:"state"`
+}
+
+// GetStatus returns the cluster's summary.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.getJSON(ctx, "/v1/status", &status)
+	return status, err
+}
+
+// ListCopies returns the copies of a file that the catalog has on record.
+func (c *Client) ListCopies(ctx context.Context, hash string) (CopyList, error) {
+	path, err := makeFilePath(hash)
+	if err != nil {
+		return CopyList{}, err
+	}
+	var list CopyList
+	err = c.getJSON(ctx, path+"/copies", &list)
+	return list, err
+}

@@ -1,0 +1,63 @@
+package cliutil
+
+import (
+	"encoding/json"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	jsonFlag          = "json"
+	printedAnnotation = "printed-json"
+)
+
+// AddJSONFlag adds --json to command and its subcommands.
+func AddJSONFlag(command *cobra.Command) {
+	command.PersistentFlags().Bool(jsonFlag, false, "print one JSON object as the last line of standard output")
+}
+
+// IsJSON reports whether the command runs with --json.
+func IsJSON(command *cobra.Command) bool {
+	isSet, err := command.Flags().GetBool(jsonFlag)
+	return err == nil && isSet
+}
+
+// hasJSONArgument finds --json even when flag parsing failed before reaching it.
+func hasJSONArgument(arguments []string) bool { return slices.Contains(arguments, "--"+jsonFlag) }
+
+// PrintJSON prints result as one line of standard output.
+func PrintJSON(command *cobra.Command, result any) error {
+	if command.Annotations == nil {
+		command.Annotations = map[string]string{}
+	}
+	command.Annotations[printedAnnotation] = "true"
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(result)
+}
+
+// PrintResult prints result under --json, and text otherwise.
+func PrintResult(command *cobra.Command, result any, text string) error {
+	if IsJSON(command) {
+		return PrintJSON(command, result)
+	}
+	_, err := io.WriteString(command.OutOrStdout(), text)
+	return err
+}
+
+// NewLogger returns a logger that writes text records of at least level to the command's standard error.
+func NewLogger(command *cobra.Command, level slog.Level) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+}
+
+// GetVersion returns the module version that the Go toolchain recorded in the executable.
+func GetVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

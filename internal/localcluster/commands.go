@@ -1,0 +1,114 @@
+package localcluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	clusterFileName          = "cluster-file.json"
+	nodesDirectoryName       = "nodes"
+	logsDirectoryName        = "logs"
+	invitationsDirectoryName = "invitations"
+)
+
+// A node's name is also a file name.
+var nodeNamePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.@+=-]{0,63}$`)
+
+func (c *Cluster) getClusterFilePath() string {
+	return filepath.Join(c.options.Directory, clusterFileName)
+}
+
+func (c *Cluster) getInvitationPath(peerName string) string {
+	return filepath.Join(c.options.Directory, invitationsDirectoryName, peerName+".txt")
+}
+
+// defineNodes builds the command line of every node. It touches no file.
+func (c *Cluster) defineNodes() error {
+	for index, peer := range c.options.Peers {
+		if name := peer.Spec.GetName(); !nodeNamePattern.MatchString(name) {
+			return fmt.Errorf("peer %d has name %q; expected it to match %s", index, name, nodeNamePattern)
+		}
+		c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...).isDeferred = peer.Stopped
+	}
+	clusterFileFlag := "--cluster-file=" + c.getClusterFilePath()
+	httpAddresses := c.layout.listHTTPAddresses()
+	for index, address := range c.layout.listGatewayAddresses() {
+		flags := []string{clusterFileFlag, "--link-address=" + address, "--http-address=" + httpAddresses[index]}
+		if c.options.GatewayCacheBytes != 0 {
+			flags = append(flags, fmt.Sprintf("--cache-bytes=%d", max(c.options.GatewayCacheBytes, 0)))
+		}
+		if c.options.PublicRead {
+			flags = append(flags, "--public-read")
+		}
+		c.addNode(fmt.Sprintf("%s-%d", RoleGateway, index), RoleGateway, flags...)
+	}
+	metricsAddresses := c.layout.listMetricsAddresses()
+	for index, address := range c.layout.listCoordinatorAddresses() {
+		c.addNode(fmt.Sprintf("%s-%d", RoleCoordinator, index), RoleCoordinator,
+			clusterFileFlag, "--link-address="+address, "--metrics-address="+metricsAddresses[index])
+	}
+	for _, node := range c.nodes {
+		if c.nodesByName[node.Name] != nil {
+			return fmt.Errorf("two nodes have the name %q", node.Name)
+		}
+		c.nodesByName[node.Name] = node
+	}
+	return nil
+}
+
+func (c *Cluster) addNode(name, role string, flags ...string) *node {
+	dataDirectory := filepath.Join(c.options.Directory, nodesDirectoryName, name)
+	added := &node{Node: Node{
+		Name:          name,
+		Role:          role,
+		DataDirectory: dataDirectory,
+		LogFile:       filepath.Join(c.options.Directory, logsDirectoryName, name+".log"),
+		Command:       append([]string{c.options.Executable, role, "--data-directory=" + dataDirectory}, flags...),
+	}}
+	c.nodes = append(c.nodes, added)
+	return added
+}
+
+func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
+	timeZone := ""
+	if spec.TimeZoneMinutes != nil {
+		sign, minutes := '+', spec.GetTimeZoneMinutes()
+		if minutes < 0 {
+			sign, minutes = '-', -minutes
+		}
+		timeZone = fmt.Sprintf("%c%02d:%02d", sign, minutes/60, minutes%60)
+	}
+	return []string{
+		"--invitation-file=" + c.getInvitationPath(spec.Name),
+		"--name=" + spec.Name,
+		"--time-zone=" + timeZone,
+		"--isp=" + spec.Network,
+		fmt.Sprintf("--quota=%d", spec.QuotaBytes),
+		fmt.Sprintf("--uplink=%d", spec.UplinkBytesPerSecond),
+	}
+}
+
+// writeInvitations gives each peer a personal invitation, so that it keeps its ID after its disk is wiped. The files
+// are not synced: one that a crash left incomplete is replaced by the next run.
+func (c *Cluster) writeInvitations() error {
+	gatewayAddresses := c.layout.listGatewayAddresses()
+	for _, spec := range c.layout.Peers {
+		path := c.getInvitationPath(spec.Name)
+		if existing, err := os.ReadFile(path); err == nil {
+			if _, err := c.authority.VerifyInvitation(string(existing)); err == nil {
+				continue
+			}
+		}
+		text, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: gatewayAddresses, PeerName: spec.Name})
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+var errNodeExited = errors.New("a node exited during start-up")
+
+// node is a node's description and its latest process.
+type node struct {
+	Node
+	isDeferred bool
+
+	mutex   sync.Mutex
+	process *process
+}
+
+func (n *node) getRunningProcess() *process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process == nil || n.process.hasExited() {
+		return nil
+	}
+	return n.process
+}
+
+// stop asks the node to exit, and kills it after stopTimeout.
+func (n *node) stop() {
+	process := n.getRunningProcess()
+	if process == nil {
+		return
+	}
+	process.isExitExpected.Store(true)
+	if terminateProcess(process.handle) == nil {
+		select {
+		case <-process.exited:
+		case <-time.After(stopTimeout):
+		}
+	}
+	_ = process.kill()
+}
+
+func (c *Cluster) listNodes(roles ...string) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+func (c *Cluster) findNode(name string) (*node, error) {
+	if found := c.nodesByName[name]; found != nil {
+		return found, nil
+	}
+	return nil, fmt.Errorf("the cluster has no node named %q", name)
+}
+
+func (c *Cluster) findRunningProcess(name string) (*process, error) {
+	node, err := c.findNode(name)
+	if err != nil {
+		return nil, err
+	}
+	if process := node.getRunningProcess(); process != nil {
+		return process, nil
+	}
+	return nil, fmt.Errorf("node %s is not running: %w", name, os.ErrProcessDone)
+}
+
+// IsNodeRunning reports whether the node has a process, paused or not.
+func (c *Cluster) IsNodeRunning(name string) bool {
+	_, err := c.findRunningProcess(name)
+	return err == nil
+}
+
+// StartNode starts a node that is not running. It does not wait for the node to be ready, or rewrite cluster.json.
+func (c *Cluster) StartNode(name string) error {
+	node, err := c.findNode(name)
+	if err != nil {
+		return err
+	}
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	if c.isStopping.Load() {
+		return fmt.Errorf("cannot start node %s: the cluster is stopped", name)
+	}
+	if node.process != nil && !node.process.hasExited() {
+		return fmt.Errorf("node %s is already running with PID %d", name, node.process.handle.Pid)
+	}
+	node.process, err = startProcess(node.Node, func(state *os.ProcessState) {
+		c.options.Logger.Warn("node exited", "node", name, "state", state.String(), "log", node.LogFile)
+		c.failStartup(fmt.Errorf("%w: %s: %v; %s ends with:\n%s", errNodeExited, name, state, node.LogFile, readLogTail(node.LogFile)))
+	})
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", name, err)
+	}
+	return nil
+}
+
+// SignalNode sends signal to a running node and does not wait.
+func (c *Cluster) SignalNode(name string, signal os.Signal) error {
+	process, err := c.findRunningProcess(name)
+	if err != nil {
+		return err
+	}
+	process.isExitExpected.Store(true)
+	return process.handle.Signal(signal)
+}
+
+// KillNode ends a node at once, as in a crash, and waits for it. It does nothing when the node is not running.
+func (c *Cluster) KillNode(name string) error {
+	process, err := c.findRunningProcess(name)
+	if errors.Is(err, os.ErrProcessDone) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return process.kill()
+}
+
+// StopNode ends a node gracefully, even a paused one, and waits for it. It does nothing when the node is not running.
+func (c *Cluster) StopNode(name string) error {
+	node, err := c.findNode(name)
+	if err == nil {
+		node.stop()
+	}
+	return err
+}
+
+// PauseNode suspends a running node, whose connections then stay open but silent. Windows does not support it.
+func (c *Cluster) PauseNode(name string) error {
+	process, err := c.findRunningProcess(name)
+	if err != nil {
+		return err
+	}
+	return pauseProcess(process.handle)
+}
+
+// ResumeNode continues a paused node.
+func (c *Cluster) ResumeNode(name string) error {
+	process, err := c.findRunningProcess(name)
+	if err != nil {
+		return err
+	}
+	return resumeProcess(process.handle)
+}
+
+// WipeNode kills a node if it is running, and removes its data directory.
+func (c *Cluster) WipeNode(name string) error {
+	node, err := c.findNode(name)
+	if err != nil {
+		return err
+	}
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	if node.process != nil {
+		if err := node.process.kill(); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(node.DataDirectory)
+}

@@ -1,0 +1,17 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+func terminateProcess(process *os.Process) error { return process.Kill() }
+
+func pauseProcess(*os.Process) error {
+	return fmt.Errorf("pause a node on Windows: %w", errors.ErrUnsupported)
+}
+
+func resumeProcess(*os.Process) error {
+	return fmt.Errorf("resume a node on Windows: %w", errors.ErrUnsupported)
+}
