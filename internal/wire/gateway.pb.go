@@ -156,12 +156,14 @@ func (x *WatchPresenceResponse) GetPeers() []*PeerPresence {
 }
 
 type PeerPresence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
-	Online        bool                   `protobuf:"varint,2,opt,name=online,proto3" json:"online,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Spec          *PeerSpec              `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
-	Health        *PeerHealth            `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PeerId uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	Online bool                   `protobuf:"varint,2,opt,name=online,proto3" json:"online,omitempty"`
+	BootId uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Spec   *PeerSpec              `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
+	Health *PeerHealth            `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	// Random for each connection, so that a reconnect of the same boot is visible.
+	ConnectionId  uint64 `protobuf:"fixed64,6,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *PeerPresence) GetHealth() *PeerHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *PeerPresence) GetConnectionId() uint64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
 }
 
 // CopyFilesRequest reads files at background priority, verifies every chunk, and appends them to the destination.
@@ -394,13 +403,14 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x121\n" +
-	"\x05peers\x18\x05 \x03(\v2\x1b.holdfast.wire.PeerPresenceR\x05peers\"\xb8\x01\n" +
+	"\x05peers\x18\x05 \x03(\v2\x1b.holdfast.wire.PeerPresenceR\x05peers\"\xdd\x01\n" +
 	"\fPeerPresence\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
-	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\"\xed\x01\n" +
+	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xed\x01\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +

@@ -31,6 +31,9 @@ var (
 	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
 )
 
+// Probe checks that a server is running. Any response counts, so a server needs no handler for it.
+var Probe = link.Method[Empty, Empty]{ID: 60, Name: "Probe"}
+
 // Methods that every coordinator serves.
 var (
 	Bootstrap      = link.Method[BootstrapRequest, Empty]{ID: 70, Name: "Bootstrap"}
