@@ -390,6 +390,105 @@ func (x *CopyFilesResponse) GetFailure() string {
 	return ""
 }
 
+// LastSeenRequest asks when a gateway last had a peer online. A shard's leader asks before it commits an expiry.
+type LastSeenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSeenRequest) Reset() {
+	*x = LastSeenRequest{}
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSeenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSeenRequest) ProtoMessage() {}
+
+func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSeenRequest.ProtoReflect.Descriptor instead.
+func (*LastSeenRequest) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastSeenRequest) GetPeerId() uint64 {
+	if x != nil {
+		return x.PeerId
+	}
+	return 0
+}
+
+type LastSeenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False when the peer has not been online since the gateway started.
+	Seen bool `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Zero while the peer is online.
+	AbsenceMs     int64 `protobuf:"varint,2,opt,name=absence_ms,json=absenceMs,proto3" json:"absence_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSeenResponse) Reset() {
+	*x = LastSeenResponse{}
+	mi := &file_wire_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSeenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSeenResponse) ProtoMessage() {}
+
+func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSeenResponse.ProtoReflect.Descriptor instead.
+func (*LastSeenResponse) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LastSeenResponse) GetSeen() bool {
+	if x != nil {
+		return x.Seen
+	}
+	return false
+}
+
+func (x *LastSeenResponse) GetAbsenceMs() int64 {
+	if x != nil {
+		return x.AbsenceMs
+	}
+	return 0
+}
+
 var File_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_wire_gateway_proto_rawDesc = "" +
@@ -421,7 +520,13 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailureB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"\afailure\x18\x03 \x01(\tR\afailure\"*\n" +
+	"\x0fLastSeenRequest\x12\x17\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
+	"\x10LastSeenResponse\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
+	"\n" +
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once
@@ -435,22 +540,24 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 	return file_wire_gateway_proto_rawDescData
 }
 
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_gateway_proto_goTypes = []any{
 	(*WatchPresenceRequest)(nil),  // 0: holdfast.wire.WatchPresenceRequest
 	(*WatchPresenceResponse)(nil), // 1: holdfast.wire.WatchPresenceResponse
 	(*PeerPresence)(nil),          // 2: holdfast.wire.PeerPresence
 	(*CopyFilesRequest)(nil),      // 3: holdfast.wire.CopyFilesRequest
 	(*CopyFilesResponse)(nil),     // 4: holdfast.wire.CopyFilesResponse
-	(*PeerSpec)(nil),              // 5: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 6: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 7: holdfast.wire.FileEntry
+	(*LastSeenRequest)(nil),       // 5: holdfast.wire.LastSeenRequest
+	(*LastSeenResponse)(nil),      // 6: holdfast.wire.LastSeenResponse
+	(*PeerSpec)(nil),              // 7: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 8: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 9: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	2, // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	5, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	6, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	7, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	7, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	8, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	9, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -470,7 +577,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

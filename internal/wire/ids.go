@@ -46,3 +46,6 @@ func GetFileShard(id crypt.FileID, shardCount uint32) uint32 {
 
 // GetShardGroup returns the Raft group ID of a shard.
 func GetShardGroup(shard uint32) uint32 { return shard + 1 }
+
+// GetGroupShard returns the index of the shard that a Raft group other than the root group replicates.
+func GetGroupShard(groupID uint32) uint32 { return groupID - 1 }

@@ -29,6 +29,7 @@ var (
 var (
 	WatchPresence = link.Method[WatchPresenceRequest, WatchPresenceResponse]{ID: 50, Name: "WatchPresence"}
 	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
+	GetLastSeen   = link.Method[LastSeenRequest, LastSeenResponse]{ID: 52, Name: "GetLastSeen"}
 )
 
 // Probe checks that a server is running. Any response counts, so a server needs no handler for it.
