@@ -1,0 +1,138 @@
+package policy
+
+const (
+	// A slot's cost is E[copyDiscount^reachable].
+	copyDiscount = 0.1
+	// These are the probabilities that all peers of one zone, or of one network, are offline together.
+	zoneOutageProbability    = 0.001
+	networkOutageProbability = 0.005
+	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
+	minCost = 1e-20
+)
+
+// holderSet is the cost model of the holders to which one peer is being added.
+//
+// With independent peers, a set's cost is the sum over slots of the product of its holders' weights. An outage of a
+// zone or network multiplies that cost by the outageGain of each holder in it. To first order in the outage
+// probabilities, the cost is therefore multiplied by 1 plus the sum of probability*(gain-1) over zones and networks.
+type holderSet struct {
+	// excluded lists the peers that cannot be added.
+	excluded []PeerIndex
+	// spread holds the factors of the holders that count toward the required spread.
+	spread []Factors
+
+	slotCosts        slotValues
+	zones, networks  outageTerms
+	outageMultiplier float32
+}
+
+// outageTerms holds, for each value of one factor, the product of its holders' outage gains.
+type outageTerms struct {
+	probability float32
+	values      []int32
+	gains       []float32
+}
+
+// reset empties the set. A factor in which all candidates agree offers no choice, so its outages are not modeled.
+func (s *holderSet) reset(population *Population) {
+	zoneCount, networkCount := population.GetRequiredSpread()
+	s.excluded, s.spread, s.outageMultiplier = s.excluded[:0], s.spread[:0], 1
+	s.zones.reset(zoneOutageProbability * float32(zoneCount-1))
+	s.networks.reset(networkOutageProbability * float32(networkCount-1))
+	for slot := range s.slotCosts {
+		s.slotCosts[slot] = 1
+	}
+}
+
+// addHolder adds a holder whose copy still exists with probability survival.
+func (s *holderSet) addHolder(index PeerIndex, profile *placementProfile, survival float32, countsTowardSpread bool) {
+	s.excluded = append(s.excluded, index)
+	if countsTowardSpread {
+		s.spread = append(s.spread, profile.factors)
+	}
+	loss := 1 - survival
+	for slot := range s.slotCosts {
+		s.slotCosts[slot] *= loss + survival*profile.weights[slot]
+	}
+	gain := 1 / (loss + survival/profile.outageGain)
+	s.outageMultiplier += s.computeOutageRisk(profile.factors) * (gain - 1)
+	if profile.factors.Zone != unknownZone {
+		s.zones.multiplyGain(profile.factors.Zone, gain)
+	}
+	s.networks.multiplyGain(profile.factors.Network, gain)
+}
+
+// computeIndependentCost returns the cost of the set with the candidate added, without shared outages.
+func (s *holderSet) computeIndependentCost(candidate *placementProfile) float32 {
+	costs, weights := &s.slotCosts, &candidate.weights
+	var sum0, sum1, sum2, sum3 float32
+	for slot := 0; slot <= slotCount-4; slot += 4 {
+		sum0 += costs[slot] * weights[slot]
+		sum1 += costs[slot+1] * weights[slot+1]
+		sum2 += costs[slot+2] * weights[slot+2]
+		sum3 += costs[slot+3] * weights[slot+3]
+	}
+	return (sum0 + sum1) + (sum2 + sum3)
+}
+
+// computeOutageMultiplier returns the set's outageMultiplier with the candidate added.
+func (s *holderSet) computeOutageMultiplier(candidate *placementProfile) float32 {
+	return s.outageMultiplier + s.computeOutageRisk(candidate.factors)*(candidate.outageGain-1)
+}
+
+func (s *holderSet) computeOutageRisk(factors Factors) float32 {
+	return s.zones.probability*s.zones.getGain(factors.Zone) + s.networks.probability*s.networks.getGain(factors.Network)
+}
+
+func (s *holderSet) computeCost() float64 {
+	var sum float32
+	for _, cost := range s.slotCosts {
+		sum += cost
+	}
+	return max(float64(sum*s.outageMultiplier), minCost)
+}
+
+// diversity lists the factors in which a candidate must differ from every holder that counts toward the spread.
+type diversity struct{ group, zone, network bool }
+
+func (s *holderSet) findMissingDiversity(population *Population) diversity {
+	groups, zones, networks := CountSpread(s.spread)
+	zoneCount, networkCount := population.GetRequiredSpread()
+	return diversity{group: groups < RequiredGroupCount, zone: zones < zoneCount, network: networks < networkCount}
+}
+
+func (s *holderSet) addsDiversity(factors Factors, required diversity) bool {
+	if required == (diversity{}) {
+		return true
+	}
+	for _, other := range s.spread {
+		if required.group && other.Group == factors.Group || required.zone && other.Zone == factors.Zone ||
+			required.network && other.Network == factors.Network {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *outageTerms) reset(probability float32) {
+	t.probability, t.values, t.gains = probability, t.values[:0], t.gains[:0]
+}
+
+func (t *outageTerms) getGain(value int32) float32 {
+	for index, other := range t.values {
+		if other == value {
+			return t.gains[index]
+		}
+	}
+	return 1
+}
+
+func (t *outageTerms) multiplyGain(value int32, gain float32) {
+	for index, other := range t.values {
+		if other == value {
+			t.gains[index] = min(t.gains[index]*gain, 1/minCost)
+			return
+		}
+	}
+	t.values, t.gains = append(t.values, value), append(t.gains, gain)
+}

@@ -1,0 +1,213 @@
+package policy
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// A search scores sampleCount eligible peers, and draws at most maxDrawCount peers to find them.
+	sampleCount  = 48
+	maxDrawCount = 4 * sampleCount
+	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
+	swapPassCount = 2
+	// typicalCostWindow is the number of selections over which typicalCost is averaged.
+	typicalCostWindow = 100
+)
+
+// search finds the best peer to add to the planner's holder set.
+type search struct {
+	pricing
+	required   diversity
+	isEligible func(PeerIndex) bool
+	// ignoresCapacity admits peers on which the volume does not fit.
+	ignoresCapacity bool
+	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
+	costScale float64
+
+	best      PeerIndex
+	bestScore float64
+}
+
+// SelectHolders returns the holders of a new volume: Target accepting online peers with capacity for volumeBytes, or
+// all of them if there are fewer. They span three churn groups and the population's required spread; otherwise the
+// error names what is missing.
+//
+// If the only peers in a second zone or network lack capacity, one is selected nevertheless, because the required
+// spread includes it until it reports that it is full and stops accepting.
+func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
+	population := p.population
+	if groupCount := population.CountAcceptingGroups(); groupCount < RequiredGroupCount {
+		return nil, fmt.Errorf("a volume needs accepting peers in %d churn groups, but %d accepting peers in %d churn groups are online",
+			RequiredGroupCount, len(population.candidates), groupCount)
+	}
+	p.syncPopulation()
+	prices := p.newPricing(volumeBytes)
+	holders := p.selectInitialHolders(prices)
+	if groupCount, _, _ := CountSpread(p.set.spread); groupCount < RequiredGroupCount {
+		return nil, fmt.Errorf("a volume needs peers in %d churn groups, but too few of the %d accepting online peers have capacity for %d bytes",
+			RequiredGroupCount, len(population.candidates), volumeBytes)
+	}
+	if p.selectionCount == 0 {
+		p.typicalCost = p.set.computeCost()
+	}
+	for range swapPassCount {
+		for position, incumbent := range holders {
+			p.loadNewHolders(holders, position)
+			s := search{pricing: prices, required: p.set.findMissingDiversity(population), costScale: 1 / p.typicalCost}
+			s.best, s.bestScore = incumbent, math.Inf(1)
+			p.scoreCandidate(&s, incumbent)
+			p.sampleCandidates(&s, sampleCount)
+			holders[position] = s.best
+		}
+	}
+	p.loadNewHolders(holders, -1)
+	p.selectionCount = min(p.selectionCount+1, typicalCostWindow)
+	p.typicalCost += (p.set.computeCost() - p.typicalCost) / float64(p.selectionCount)
+	return holders, nil
+}
+
+// selectInitialHolders returns a random set and leaves it in p.set. It adds a second zone, then a second network,
+// then a third group. Each step also adds a group, so three holders suffice for all of them.
+func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
+	population := p.population
+	holders := make([]PeerIndex, 0, min(population.settings.Target, len(population.candidates)))
+	p.set.reset(population)
+	for len(holders) < cap(holders) {
+		s := search{pricing: prices}
+		switch missing := p.set.findMissingDiversity(population); {
+		case len(holders) == 0:
+		case missing.zone:
+			s.required.zone = true
+		case missing.network:
+			s.required.network = true
+		default:
+			s.required.group = missing.group
+		}
+		isFound := p.findCandidate(&s, 1)
+		if !isFound && (s.required.zone || s.required.network) {
+			s.ignoresCapacity = true
+			isFound = p.findCandidate(&s, 1)
+		}
+		if !isFound {
+			break
+		}
+		holders = append(holders, s.best)
+		p.set.addHolder(s.best, &population.profiles[s.best], 1, true)
+	}
+	return holders
+}
+
+// loadNewHolders sets p.set to holders, all of which are online, without the one at skippedPosition.
+func (p *Planner) loadNewHolders(holders []PeerIndex, skippedPosition int) {
+	p.set.reset(p.population)
+	for position, holder := range holders {
+		if position != skippedPosition {
+			p.set.addHolder(holder, &p.population.profiles[holder], 1, true)
+		}
+	}
+}
+
+// SelectAdditionalHolder returns the accepting online peer that best complements holders, has capacity for
+// volumeBytes and satisfies isEligible, which may be nil. It prefers a peer that adds a group, zone or network that
+// the reachable holders lack. It returns false only if no such peer exists, and does not check the copy limit.
+func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64, isEligible func(PeerIndex) bool) (PeerIndex, bool) {
+	p.syncPopulation()
+	s := p.prepareAddition(holders, volumeBytes)
+	s.isEligible = isEligible
+	isFound := p.findDiverseCandidate(&s, p.set.findMissingDiversity(p.population))
+	return s.best, isFound
+}
+
+// prepareAddition sets p.set to the holders of an existing volume and returns a search for one more.
+func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search {
+	population := p.population
+	p.set.reset(population)
+	for _, holder := range holders {
+		state := population.Classify(holder)
+		p.set.addHolder(holder, &population.profiles[holder], p.estimateHolder(holder, state).survival, state.IsReachable())
+	}
+	referenceCost := p.typicalCost
+	if p.selectionCount == 0 {
+		referenceCost = p.set.computeCost()
+	}
+	return search{pricing: p.newPricing(volumeBytes), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
+}
+
+// findDiverseCandidate searches for a peer that adds everything in missing, then one part of it, then for any peer.
+func (p *Planner) findDiverseCandidate(s *search, missing diversity) bool {
+	levels := [...]diversity{missing, {zone: missing.zone}, {network: missing.network}, {group: missing.group}}
+	for index, required := range levels {
+		if required == (diversity{}) || slices.Contains(levels[:index], required) {
+			continue
+		}
+		if s.required = required; p.findCandidate(s, sampleCount) {
+			return true
+		}
+	}
+	s.required = diversity{}
+	return p.findCandidate(s, sampleCount)
+}
+
+// findCandidate sets s.best to the best of a sample of count peers. If the sample has no peer under the load limit,
+// it scans all candidates, so it fails only if no peer is eligible.
+func (p *Planner) findCandidate(s *search, count int) bool {
+	s.best, s.bestScore = noPeer, math.Inf(1)
+	p.sampleCandidates(s, count)
+	if s.bestScore >= overloadPrice {
+		p.scanCandidates(s)
+	}
+	return s.best != noPeer
+}
+
+func (p *Planner) sampleCandidates(s *search, count int) {
+	candidates := p.population.candidates
+	if len(candidates) <= count {
+		p.scanCandidates(s)
+		return
+	}
+	for drawCount := 0; drawCount < maxDrawCount && count > 0; drawCount++ {
+		if p.scoreCandidate(s, candidates[p.random.IntN(len(candidates))]) {
+			count--
+		}
+	}
+}
+
+// scanCandidates scores every candidate. It starts at a random one, because the first of equal scores wins.
+func (p *Planner) scanCandidates(s *search) {
+	candidates := p.population.candidates
+	start := p.random.IntN(len(candidates) + 1)
+	for _, part := range [...][]PeerIndex{candidates[start:], candidates[:start]} {
+		for _, index := range part {
+			p.scoreCandidate(s, index)
+		}
+	}
+}
+
+// scoreCandidate makes the peer s.best if it is eligible and has the lowest score so far. It returns whether the peer
+// counts toward the sample. The checks run in order of cost, and each stops if the peer can no longer win.
+func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
+	profile, load := &p.population.profiles[index], p.loads[index]
+	if !p.set.addsDiversity(profile.factors, s.required) || !s.hasCapacity(profile, load) && !s.ignoresCapacity {
+		return false
+	}
+	price := s.computePrice(profile, load)
+	isUnderLimit := price < overloadPrice
+	if price >= s.bestScore {
+		return isUnderLimit
+	}
+	cost := s.costScale * float64(p.set.computeIndependentCost(profile))
+	if price+cost*float64(p.set.outageMultiplier) >= s.bestScore {
+		return isUnderLimit
+	}
+	score := price + cost*float64(p.set.computeOutageMultiplier(profile))
+	if score >= s.bestScore {
+		return isUnderLimit
+	}
+	if slices.Contains(p.set.excluded, index) || s.isEligible != nil && !s.isEligible(index) {
+		return false
+	}
+	s.best, s.bestScore = index, score
+	return isUnderLimit
+}

@@ -1,0 +1,294 @@
+package policy
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	day = 24 * time.Hour
+
+	// Each tick refreshes the forecasts of one batch of peers, so every forecast is at most three hours old.
+	refreshTick       = 3 * time.Minute
+	refreshBatchCount = 60
+
+	// referenceUplink is 20 Mbit/s, the uplink of a peer whose load share is 1.
+	referenceUplink = 2_500_000
+	// unlimitedUplink is 1 Gbit/s, the rate assumed for a peer without an uplink limit.
+	unlimitedUplink = 125_000_000
+)
+
+// Population is the policy's knowledge of all peers. Its slices are indexed by PeerIndex and are split by access
+// pattern: repair scans statuses, placement samples profiles, and only updates touch peers.
+type Population struct {
+	settings Settings
+	now      time.Duration
+
+	statuses []peerStatus
+	profiles []placementProfile
+	peers    []peerRecord
+
+	labels     labelTable
+	departures departureLog
+
+	// candidates lists the online peers that accept new data.
+	candidates                                         []PeerIndex
+	candidateGroups, candidateZones, candidateNetworks distinctCounter
+	onlineGroups, onlineLabelGroups                    distinctCounter
+	onlineCount                                        int
+	// onlineHazard is the expected number of departures per hour in each slot, among the online peers.
+	onlineHazard [slotCount]float64
+	// memberLoadShare is the sum of loadShare over the members.
+	memberLoadShare float64
+}
+
+type peerStatus struct {
+	// absence is the observed offline time since the peer was last online, up to changedAt.
+	absence   time.Duration
+	changedAt time.Duration
+	revision  uint32
+	presence  Presence
+	// isMember marks an accepting peer that has been online and had not expired at its last update.
+	isMember bool
+}
+
+// placementProfile holds everything that scoring a candidate reads, in two cache lines.
+type placementProfile struct {
+	// weights is E[copyDiscount^online] in each slot.
+	weights slotValues
+	// outageGain is the factor by which losing this peer raises a set's cost: 1 over the mean of weights.
+	outageGain float32
+	// loadShare is the peer's fair load relative to other peers.
+	loadShare       float32
+	inverseCapacity float32
+	factors         Factors
+	capacityBytes   int64
+}
+
+type peerRecord struct {
+	history        history
+	forecast       forecast
+	labels         peerLabels
+	uplink         float64
+	candidateIndex int32
+	isAccepting    bool
+	hasBeenOnline  bool
+}
+
+// NewPopulation returns an empty Population. The settings must have passed Validate.
+func NewPopulation(settings Settings) *Population {
+	return &Population{settings: settings, labels: newLabelTable()}
+}
+
+// AddPeer adds an accepting peer with presence Unknown and no history.
+func (p *Population) AddPeer(spec PeerSpec) PeerIndex {
+	index := PeerIndex(len(p.peers))
+	p.statuses = append(p.statuses, peerStatus{changedAt: p.now})
+	p.profiles = append(p.profiles, placementProfile{})
+	p.peers = append(p.peers, peerRecord{isAccepting: true, history: history{recordedUntil: p.now}})
+	p.updateForecast(index)
+	p.UpdatePeer(index, spec)
+	return index
+}
+
+// UpdatePeer replaces a peer's declaration and keeps its history.
+func (p *Population) UpdatePeer(index PeerIndex, spec PeerSpec) {
+	p.removeFromTotals(index)
+	peer, profile := &p.peers[index], &p.profiles[index]
+	peer.uplink = unlimitedUplink
+	if spec.UplinkBytesPerSecond > 0 {
+		peer.uplink = float64(spec.UplinkBytesPerSecond)
+	}
+	// The uplink is self-declared, so its influence is weak and bounded.
+	profile.loadShare = float32(min(max(math.Pow(peer.uplink/referenceUplink, 0.25), 0.5), 1.5))
+	profile.capacityBytes = math.MaxInt64
+	if spec.CapacityBytes > 0 {
+		profile.capacityBytes = spec.CapacityBytes
+	}
+	profile.inverseCapacity = 1 / float32(profile.capacityBytes)
+	p.labels.applySpec(&peer.labels, index, spec)
+	profile.factors = p.labels.getFactors(peer.labels.group)
+	p.addToTotals(index)
+}
+
+// SetAccepting sets whether a peer may be selected for new data.
+func (p *Population) SetAccepting(index PeerIndex, isAccepting bool) {
+	if p.peers[index].isAccepting != isAccepting {
+		p.removeFromTotals(index)
+		p.peers[index].isAccepting = isAccepting
+		p.addToTotals(index)
+	}
+}
+
+// Observe advances to now and records that the peer has had the given presence since then.
+func (p *Population) Observe(index PeerIndex, presence Presence, now time.Duration) {
+	p.Advance(now)
+	status, peer := &p.statuses[index], &p.peers[index]
+	if status.presence == presence {
+		return
+	}
+	p.recordHistory(index)
+	status.absence = p.getAbsence(index)
+	switch {
+	case presence == Online:
+		if peer.hasBeenOnline && status.absence > 0 {
+			peer.history.addAbsence(status.absence)
+		}
+		peer.hasBeenOnline, status.absence = true, 0
+	case presence == Offline && status.presence == Online:
+		peer.history.departures[getSlot(p.now)]++
+		p.recordDeparture(index)
+	}
+	p.removeFromTotals(index)
+	status.presence, status.changedAt = presence, p.now
+	status.revision++
+	p.addToTotals(index)
+}
+
+// Advance sets the current time and runs the forecast and churn group updates that are due. After a jump of any
+// length it updates each peer once.
+func (p *Population) Advance(now time.Duration) {
+	if now <= p.now {
+		return
+	}
+	previous := p.now
+	p.now = now
+	p.closeDepartureWindow()
+	lastTick := int64(now / refreshTick)
+	for tick := max(int64(previous/refreshTick), lastTick-refreshBatchCount) + 1; tick <= lastTick; tick++ {
+		for index := PeerIndex(tick % refreshBatchCount); int(index) < len(p.peers); index += refreshBatchCount {
+			p.removeFromTotals(index)
+			p.recordHistory(index)
+			p.updateForecast(index)
+			p.addToTotals(index)
+		}
+	}
+	if now/day != previous/day {
+		p.learnGroups()
+	}
+}
+
+// Classify returns the peer's state at the time of the last Observe or Advance.
+func (p *Population) Classify(index PeerIndex) State {
+	switch presence := p.statuses[index].presence; {
+	case presence == Online:
+		return StateOnline
+	case p.getAbsence(index) >= p.settings.DepartureTimeout:
+		return StateExpired
+	case presence == Offline:
+		return StateDeparted
+	}
+	return StateUnknown
+}
+
+func (p *Population) getAbsence(index PeerIndex) time.Duration {
+	status := &p.statuses[index]
+	if status.presence == Offline {
+		return status.absence + (p.now - status.changedAt)
+	}
+	return status.absence
+}
+
+// GetFactors returns the peer's current correlation factors.
+func (p *Population) GetFactors(index PeerIndex) Factors { return p.profiles[index].factors }
+
+// GetGroupName returns the name of the peer's churn group, such as "UTC+05:30/example". Distinct groups have
+// distinct names.
+func (p *Population) GetGroupName(index PeerIndex) string {
+	return p.labels.formatGroupName(p.profiles[index].factors)
+}
+
+// GetAvailability returns the forecast fraction of time for which the peer is online.
+func (p *Population) GetAvailability(index PeerIndex) float64 {
+	return float64(p.peers[index].forecast.availability)
+}
+
+// CountPeers returns the number of peers that have been added.
+func (p *Population) CountPeers() int { return len(p.peers) }
+
+// CountOnline returns the number of online peers.
+func (p *Population) CountOnline() int { return p.onlineCount }
+
+// CountOnlineGroups returns the number of churn groups that have an online peer.
+func (p *Population) CountOnlineGroups() int { return p.onlineGroups.distinctCount }
+
+// CountAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
+func (p *Population) CountAcceptingGroups() int { return p.candidateGroups.distinctCount }
+
+// GetRequiredSpread returns how many zones and networks acknowledged copies must span: 2 if the accepting online
+// peers span that many, else 1.
+func (p *Population) GetRequiredSpread() (zoneCount, networkCount int) {
+	return min(max(p.candidateZones.distinctCount, 1), 2), min(max(p.candidateNetworks.distinctCount, 1), 2)
+}
+
+// removeFromTotals and addToTotals enclose every change to a peer's presence, declaration, forecast or factors.
+func (p *Population) removeFromTotals(index PeerIndex) {
+	p.adjustTotals(index, -1)
+	if peer := &p.peers[index]; peer.isAccepting && p.statuses[index].presence == Online {
+		last := p.candidates[len(p.candidates)-1]
+		p.candidates[peer.candidateIndex], p.peers[last].candidateIndex = last, peer.candidateIndex
+		p.candidates = p.candidates[:len(p.candidates)-1]
+	}
+}
+
+func (p *Population) addToTotals(index PeerIndex) {
+	peer, status := &p.peers[index], &p.statuses[index]
+	status.isMember = peer.isAccepting && peer.hasBeenOnline && p.Classify(index) != StateExpired
+	p.adjustTotals(index, 1)
+	if peer.isAccepting && status.presence == Online {
+		peer.candidateIndex = int32(len(p.candidates))
+		p.candidates = append(p.candidates, index)
+	}
+}
+
+func (p *Population) adjustTotals(index PeerIndex, delta int32) {
+	peer, status, profile := &p.peers[index], &p.statuses[index], &p.profiles[index]
+	if status.isMember {
+		p.memberLoadShare += float64(delta) * float64(profile.loadShare)
+	}
+	if status.presence != Online {
+		return
+	}
+	p.onlineCount += int(delta)
+	p.onlineGroups.add(profile.factors.Group, delta)
+	p.onlineLabelGroups.add(peer.labels.group, delta)
+	for slot := range p.onlineHazard {
+		p.onlineHazard[slot] += float64(delta) * float64(peer.forecast.hazard[slot])
+	}
+	if peer.isAccepting {
+		p.candidateGroups.add(profile.factors.Group, delta)
+		p.candidateZones.add(profile.factors.Zone, delta)
+		p.candidateNetworks.add(profile.factors.Network, delta)
+	}
+}
+
+// distinctCounter is a multiset of small non-negative integers.
+type distinctCounter struct {
+	counts        []int32
+	distinctCount int
+}
+
+func (c *distinctCounter) add(value, delta int32) {
+	c.counts = extendSlice(c.counts, int(value)+1)
+	if c.counts[value] == 0 {
+		c.distinctCount++
+	}
+	if c.counts[value] += delta; c.counts[value] == 0 {
+		c.distinctCount--
+	}
+}
+
+func (c *distinctCounter) getCount(value int32) int32 {
+	if int(value) < len(c.counts) {
+		return c.counts[value]
+	}
+	return 0
+}
+
+// extendSlice appends zero values until values has at least length elements.
+func extendSlice[T any](values []T, length int) []T {
+	if len(values) >= length {
+		return values
+	}
+	return append(values, make([]T, length-len(values))...)
+}
