@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) Result {
+	next := proto.CloneOf(t.directory)
+	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
+	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)
+	next.RevokedInvitationIds = editList(next.RevokedInvitationIds, request.RevokeInvitationId, 0)
+	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
+	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
+		if err := next.AssignGroups(); err != nil {
+			return reject(link.CodeInvalid, "%v", err)
+		}
+	}
+	next.Credentials = slices.DeleteFunc(next.Credentials, func(credential *wire.Credential) bool {
+		return credential.AccessKey == request.RemoveAccessKey || credential.AccessKey == request.AddCredential.GetAccessKey()
+	})
+	if request.AddCredential != nil {
+		next.Credentials = append(next.Credentials, request.AddCredential)
+	}
+	if request.Clock != nil {
+		if next.Clock == nil {
+			t.clearHistory()
+		}
+		next.Clock = request.Clock
+	}
+	if proto.Equal(next, t.directory) {
+		return Result{}
+	}
+	next.Version++
+	t.directory = next
+	t.write(makeKey(prefixDirectory), next)
+	return Result{Changed: true}
+}
+
+// editList adds one element, unless it is present, and removes another. A zero value stands for none.
+func editList[Element comparable](list []Element, added, removed Element) []Element {
+	var none Element
+	if added != none && !slices.Contains(list, added) {
+		list = append(list, added)
+	}
+	return slices.DeleteFunc(list, func(element Element) bool { return element == removed })
+}

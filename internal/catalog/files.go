@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// deleteLogLength is the number of recent deletes that can be listed for gateways.
+const deleteLogLength = 1 << 16
+
+func makeFileKey(fileID []byte) []byte { return slices.Concat([]byte{prefixFile}, fileID) }
+
+func makeReferenceKey(fileID, reference []byte) []byte {
+	return slices.Concat([]byte{prefixReference}, fileID, reference)
+}
+
+// ReadFile returns a file's record. The state of unknown content is FileRecord_STATE_UNSPECIFIED.
+func ReadFile(reader pebble.Reader, fileID []byte) (*catalogpb.FileRecord, error) {
+	file := &catalogpb.FileRecord{}
+	_, err := readRecord(reader, makeFileKey(fileID), file)
+	return file, err
+}
+
+// HasGeneration reports whether a file record is pending or committed.
+func HasGeneration(file *catalogpb.FileRecord) bool {
+	return file.State == catalogpb.FileRecord_STATE_PENDING || file.State == catalogpb.FileRecord_STATE_COMMITTED
+}
+
+// ReadManifestEntry returns the file that has, or had, a generation of a volume.
+func ReadManifestEntry(reader pebble.Reader, volumeID, generation uint64) (*wire.FileEntry, error) {
+	entry := &wire.FileEntry{}
+	found, err := readRecord(reader, makeKey(prefixManifest, volumeID, generation), entry)
+	if err == nil && !found {
+		err = fmt.Errorf("manifest of volume %016x has no generation %d", volumeID, generation)
+	}
+	return entry, err
+}
+
+// ListDeletes returns the IDs of the files of deletes after+1 to through, or false if they are no longer on record.
+func ListDeletes(reader pebble.Reader, after, through uint64) (fileIDs [][]byte, isComplete bool, err error) {
+	for count := after + 1; count <= through; count++ {
+		entry := &wire.FileEntry{}
+		if found, err := readRecord(reader, makeKey(prefixDelete, count), entry); !found {
+			return nil, false, err
+		}
+		fileIDs = append(fileIDs, entry.FileId)
+	}
+	return fileIDs, true, nil
+}
+
+func (t *shardTransaction) readFile(fileID []byte) *catalogpb.FileRecord {
+	file, err := ReadFile(t.batch, fileID)
+	t.fail(err)
+	return file
+}
+
+func (t *shardTransaction) readManifestEntry(volumeID, generation uint64) *wire.FileEntry {
+	entry, err := ReadManifestEntry(t.batch, volumeID, generation)
+	t.fail(err)
+	return entry
+}
+
+func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
+	file := t.readFile(command.FileId)
+	if HasGeneration(file) {
+		return Result{File: file}
+	}
+	volumeID := command.VolumeId
+	if file.State == catalogpb.FileRecord_STATE_DELETED && t.getVolume(file.VolumeId).mayHaveCopy(file.Generation) {
+		volumeID = file.VolumeId
+	}
+	if t.getVolume(volumeID) == nil {
+		if result := t.createVolume(volumeID, command.PeerIds); result.Err != nil {
+			return result
+		}
+	}
+	volume := t.editVolume(volumeID)
+	volume.LastGeneration++
+	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
+	file = &catalogpb.FileRecord{
+		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
+		Generation: volume.LastGeneration, SealedSize: command.SealedSize,
+	}
+	t.write(makeFileKey(command.FileId), file)
+	t.write(makeKey(prefixManifest, volumeID, file.Generation),
+		&wire.FileEntry{FileId: command.FileId, Generation: file.Generation, SealedSize: file.SealedSize})
+	return Result{File: file}
+}
+
+func (t *shardTransaction) createVolume(volumeID uint64, peerIDs []uint64) Result {
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(peerIDs))))
+	if distinctCount != len(peerIDs) || len(peerIDs) < wire.AcknowledgementGroups || len(peerIDs) > int(t.meta.CopyLimit) {
+		return reject(link.CodeInvalid, "volume %016x has %d holders, %d of them distinct; expected %d to %d",
+			volumeID, len(peerIDs), distinctCount, wire.AcknowledgementGroups, t.meta.CopyLimit)
+	}
+	volume := t.editVolume(volumeID)
+	for _, peerID := range peerIDs {
+		volume.addHolder(peerID, HolderActive)
+	}
+	t.meta.NextVolumeCounter = max(t.meta.NextVolumeCounter, volumeID&wire.MaxVolumeCounter+1)
+	return Result{}
+}
+
+func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result {
+	file := t.readFile(command.FileId)
+	if !HasGeneration(file) || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
+		return reject(link.CodeAborted, "generation %d of volume %016x was aborted or deleted", command.Generation, command.VolumeId)
+	}
+	isSynced := func(holder *Holder) bool {
+		return holder.IsWritable() && slices.Contains(command.SyncedPlacements, holder.Placement)
+	}
+	syncedCount := 0
+	for _, holder := range t.getVolume(file.VolumeId).Holders {
+		if isSynced(&holder) {
+			syncedCount++
+		}
+	}
+	if syncedCount < wire.AcknowledgementGroups {
+		return reject(link.CodeAborted, "%d active holders have synced the file; expected %d", syncedCount, wire.AcknowledgementGroups)
+	}
+
+	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
+	created := file.State == catalogpb.FileRecord_STATE_PENDING
+	if created {
+		file.State = catalogpb.FileRecord_STATE_COMMITTED
+		volume.Pending, volume.Live = volume.Pending.Subtract(generation), volume.Live.Union(generation)
+		volume.LiveBytes += file.SealedSize
+	}
+	for index := range volume.Holders {
+		switch holder := &volume.Holders[index]; {
+		case isSynced(holder):
+			if created || holder.Missing.Contains(file.Generation) {
+				t.meta.WrittenBytes += file.SealedSize
+			}
+			holder.clearMissing(generation)
+		case created:
+			holder.Missing = holder.Missing.Union(generation)
+			if holder.IsWritable() && slices.Contains(command.OwedPlacements, holder.Placement) {
+				holder.Owed = holder.Owed.Union(generation)
+			}
+		}
+	}
+	t.addReference(command.FileId, file, command.Reference)
+	t.write(makeFileKey(command.FileId), file)
+	return Result{File: file, Changed: created}
+}
+
+func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
+	if len(reference) == 0 {
+		file.HasHashReference = true
+	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {
+		file.NameReferenceCount++
+		t.write(key, &wire.Empty{})
+	}
+}
+
+func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
+	if volume := t.getVolume(command.VolumeId); volume != nil && volume.Pending.Contains(command.Generation) {
+		fileID := t.readManifestEntry(command.VolumeId, command.Generation).FileId
+		t.killFile(fileID, t.readFile(fileID))
+	}
+}
+
+func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) Result {
+	file := t.readFile(command.FileId)
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
+		return Result{}
+	}
+	if len(command.Reference) == 0 {
+		if file.NameReferenceCount > 0 {
+			return reject(link.CodeConflict, "%d names refer to the file; delete them first", file.NameReferenceCount)
+		}
+		file.HasHashReference = false
+	} else {
+		key := makeReferenceKey(command.FileId, command.Reference)
+		if !t.read(key, &wire.Empty{}) {
+			return Result{}
+		}
+		t.remove(key)
+		file.NameReferenceCount--
+	}
+	if file.HasHashReference || file.NameReferenceCount > 0 {
+		t.write(makeFileKey(command.FileId), file)
+		return Result{Changed: true}
+	}
+	t.editVolume(file.VolumeId).LiveBytes -= file.SealedSize
+	t.killFile(command.FileId, file)
+	t.meta.DeleteCount++
+	t.write(makeKey(prefixDelete, t.meta.DeleteCount), &wire.FileEntry{FileId: command.FileId})
+	if t.meta.DeleteCount > deleteLogLength {
+		t.remove(makeKey(prefixDelete, t.meta.DeleteCount-deleteLogLength))
+	}
+	return Result{Changed: true}
+}
+
+func (t *shardTransaction) killFile(fileID []byte, file *catalogpb.FileRecord) {
+	t.editVolume(file.VolumeId).killGeneration(file.Generation)
+	file.State = catalogpb.FileRecord_STATE_DELETED
+	t.write(makeFileKey(fileID), file)
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+func (t *shardTransaction) hasFreeSlot(volume *Volume) bool {
+	return volume.CountSlots() < int(t.meta.CopyLimit)
+}
+
+func (t *shardTransaction) addHolder(command *catalogpb.AddHolder) Result {
+	volume := t.getVolume(command.VolumeId)
+	switch {
+	case volume == nil:
+		return reject(link.CodeNotFound, "volume %016x does not exist", command.VolumeId)
+	case volume.FindPeer(command.PeerId) != nil:
+		return reject(link.CodeConflict, "peer %016x already holds volume %016x", command.PeerId, volume.ID)
+	case !t.hasFreeSlot(volume):
+		return reject(link.CodeFull, "volume %016x is at the copy limit of %d", volume.ID, t.meta.CopyLimit)
+	}
+	state := HolderActive
+	if command.Staged {
+		state = HolderStaged
+	}
+	return Result{Placement: t.editVolume(volume.ID).addHolder(command.PeerId, state).Placement}
+}
+
+func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result {
+	volume := t.getVolume(command.VolumeId)
+	if volume == nil || volume.FindPlacement(command.Placement) == nil {
+		return reject(link.CodeNotFound, "volume %016x has no placement %d", command.VolumeId, command.Placement)
+	}
+	holder := *volume.FindPlacement(command.Placement)
+	var isAllowed, isRemoved bool
+	switch command.Change {
+	case catalogpb.ChangeHolder_CHANGE_ACTIVATE:
+		isAllowed = holder.State == HolderStaged
+		holder.State = HolderActive
+	case catalogpb.ChangeHolder_CHANGE_FENCE:
+		// A peer is told to activate only after CHANGE_ACTIVATE, so a staged holder has no copy and never will.
+		isAllowed, isRemoved = holder.State == HolderStaged, true
+	case catalogpb.ChangeHolder_CHANGE_EXPIRE:
+		isAllowed = holder.State == HolderActive
+		holder.State, holder.Owed = HolderExpired, ""
+	case catalogpb.ChangeHolder_CHANGE_READMIT:
+		// The content of an unremoved generation may have moved to another volume since the holder expired.
+		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
+		holder.State = HolderActive
+	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
+		isAllowed = holder.HasCopies() && volume.Version == command.ExpectedVersion && isRedundant(volume, &holder)
+		holder.Dropping, holder.Owed = true, ""
+	case catalogpb.ChangeHolder_CHANGE_FINISH_DROP:
+		isAllowed, isRemoved = holder.Dropping, true
+	case catalogpb.ChangeHolder_CHANGE_FORGET:
+		isAllowed, isRemoved = holder.State == HolderExpired, true
+	case catalogpb.ChangeHolder_CHANGE_UNSPECIFIED:
+	}
+	if !isAllowed {
+		return reject(link.CodeConflict, "%v is not allowed for placement %d in version %d of volume %016x",
+			command.Change, command.Placement, volume.Version, volume.ID)
+	}
+	volume = t.editVolume(volume.ID)
+	*volume.FindPlacement(holder.Placement) = holder
+	if isRemoved {
+		volume.Holders = slices.DeleteFunc(volume.Holders, func(other Holder) bool { return other.Placement == holder.Placement })
+	}
+	return Result{}
+}
+
+// isRedundant reports whether every live file is on record at an active holder other than the given one.
+func isRedundant(volume *Volume, holder *Holder) bool {
+	uncovered := volume.Live
+	for _, other := range volume.Holders {
+		if other.Placement != holder.Placement && other.IsWritable() {
+			uncovered = uncovered.Intersect(other.Missing)
+		}
+	}
+	return uncovered.IsEmpty()
+}
+
+func (t *shardTransaction) updateCopies(command *catalogpb.UpdateCopies) {
+	t.meta.RepairBytes += command.RepairBytes
+	t.meta.CompletionBytes += command.CompletionBytes
+	for _, update := range command.Updates {
+		if volume := t.getVolume(update.VolumeId); volume != nil {
+			t.applyCopyUpdate(volume, update)
+		}
+	}
+}
+
+func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.CopyUpdate) {
+	current := volume.FindPeer(update.PeerId)
+	if current == nil && update.Placement == 0 && len(update.Listed) > 0 {
+		volume = t.editVolume(volume.ID)
+		current = volume.addHolder(update.PeerId, HolderExpired)
+	}
+	if current == nil || !current.HasCopies() || update.Placement != 0 && update.Placement != current.Placement {
+		return
+	}
+	holder := *current
+	stored, listed := seqset.Set(update.Stored).Intersect(holder.Missing), seqset.Set(update.Listed)
+	for generation := range stored.All() {
+		t.meta.WrittenBytes += t.readManifestEntry(volume.ID, generation).SealedSize
+	}
+	holder.clearMissing(stored.Union(listed.Subtract(holder.Corrupt)))
+	corrupt := seqset.Set(update.Corrupt).Intersect(volume.Live)
+	holder.Missing = holder.Missing.Union(seqset.Set(update.Lost).Intersect(volume.Live)).Union(corrupt)
+	holder.Corrupt = holder.Corrupt.Union(corrupt)
+	holder.Owed = holder.Owed.Subtract(seqset.Set(update.Cancelled))
+	holder.Unremoved = holder.Unremoved.Subtract(seqset.Set(update.Removed))
+	if !listed.IsEmpty() {
+		holder.Unremoved = holder.Unremoved.Union(listed.Intersect(volume.ListDead()))
+	}
+	if holder != *current {
+		*t.editVolume(volume.ID).FindPeer(update.PeerId) = holder
+	}
+}

@@ -1,0 +1,174 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+// HolderState says whether a holder occupies a slot and whether its data counts as copies.
+type HolderState uint8
+
+// The values are stored on disk.
+const (
+	// HolderActive occupies a slot.
+	HolderActive HolderState = 0
+	// HolderStaged occupies a slot for a transfer, and has no copies yet.
+	HolderStaged HolderState = 1
+	// HolderExpired gave up its slot. Its copies stay on record, in case it returns.
+	HolderExpired HolderState = 2
+)
+
+// Holder is one peer's placement in a volume.
+type Holder struct {
+	PeerID uint64
+	// Placement is unique within the volume and fences the orders that the peer receives.
+	Placement uint32
+	State     HolderState
+	// Dropping is set from the decision to drop the placement until the peer confirms it.
+	Dropping bool
+	// Missing is the live generations that the holder lacks.
+	Missing seqset.Set
+	// Owed is the part of Missing that are initial copies, which are delivered whatever the reachable count.
+	Owed seqset.Set
+	// Corrupt is the part of Missing that failed verification. Only a new write clears it, not the peer's inventory.
+	Corrupt seqset.Set
+	// Unremoved is the dead generations whose removal the peer has not confirmed.
+	Unremoved seqset.Set
+}
+
+// IsWritable reports whether new copies may be written to the holder.
+func (h *Holder) IsWritable() bool { return h.State == HolderActive && !h.Dropping }
+
+// HasCopies reports whether the holder's data may be read and relied on.
+func (h *Holder) HasCopies() bool { return h.State != HolderStaged && !h.Dropping }
+
+// HasFile reports whether the holder is on record as having a live generation.
+func (h *Holder) HasFile(generation uint64) bool {
+	return h.HasCopies() && !h.Missing.Contains(generation)
+}
+
+// clearMissing records that the holder needs no copy of the generations any more.
+func (h *Holder) clearMissing(generations seqset.Set) {
+	h.Missing = h.Missing.Subtract(generations)
+	h.Owed = h.Owed.Subtract(generations)
+	h.Corrupt = h.Corrupt.Subtract(generations)
+}
+
+// Volume is a group of files that share their holders. A published Volume is never modified.
+type Volume struct {
+	ID uint64
+	// Version increases with every change.
+	Version        uint64
+	LastGeneration uint64
+	LastPlacement  uint32
+	// Live is the committed generations, and Pending those being uploaded. Every other one up to LastGeneration is dead.
+	Live, Pending seqset.Set
+	LiveBytes     int64
+	Holders       []Holder
+}
+
+// FindPlacement returns the holder with a placement number, or nil.
+func (v *Volume) FindPlacement(placement uint32) *Holder {
+	return v.findHolder(func(holder *Holder) bool { return holder.Placement == placement })
+}
+
+// FindPeer returns a peer's holder, or nil.
+func (v *Volume) FindPeer(peerID uint64) *Holder {
+	return v.findHolder(func(holder *Holder) bool { return holder.PeerID == peerID })
+}
+
+func (v *Volume) findHolder(matches func(*Holder) bool) *Holder {
+	for index := range v.Holders {
+		if matches(&v.Holders[index]) {
+			return &v.Holders[index]
+		}
+	}
+	return nil
+}
+
+// CountSlots returns the number of holders that count toward the copy limit.
+func (v *Volume) CountSlots() (count int) {
+	for index := range v.Holders {
+		if v.Holders[index].State != HolderExpired {
+			count++
+		}
+	}
+	return count
+}
+
+// ListCopies returns the live generations that a holder has.
+func (v *Volume) ListCopies(holder *Holder) seqset.Set {
+	if !holder.HasCopies() {
+		return ""
+	}
+	return v.Live.Subtract(holder.Missing)
+}
+
+// ListDead returns the generations that were deleted or aborted.
+func (v *Volume) ListDead() seqset.Set {
+	return seqset.Range(1, v.LastGeneration+1).Subtract(v.Live).Subtract(v.Pending)
+}
+
+func (v *Volume) addHolder(peerID uint64, state HolderState) *Holder {
+	v.LastPlacement++
+	v.Holders = append(v.Holders, Holder{PeerID: peerID, Placement: v.LastPlacement, State: state, Missing: v.Live})
+	return &v.Holders[len(v.Holders)-1]
+}
+
+// killGeneration makes a pending or live generation dead, and orders every holder to remove it.
+func (v *Volume) killGeneration(generation uint64) {
+	dead := seqset.Of(generation)
+	v.Live, v.Pending = v.Live.Subtract(dead), v.Pending.Subtract(dead)
+	for index := range v.Holders {
+		holder := &v.Holders[index]
+		holder.clearMissing(dead)
+		holder.Unremoved = holder.Unremoved.Union(dead)
+	}
+}
+
+// mayHaveCopy reports whether a counted holder has yet to confirm the removal of a dead generation.
+func (v *Volume) mayHaveCopy(generation uint64) bool {
+	return v.findHolder(func(holder *Holder) bool {
+		return holder.State != HolderExpired && holder.Unremoved.Contains(generation)
+	}) != nil
+}
+
+func (v *Volume) clone() *Volume {
+	result := *v
+	result.Holders = slices.Clone(v.Holders)
+	return &result
+}
+
+func (v *Volume) encode() *catalogpb.VolumeRecord {
+	record := &catalogpb.VolumeRecord{
+		Version: v.Version, LastGeneration: v.LastGeneration, LastPlacement: v.LastPlacement,
+		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes,
+		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)),
+	}
+	for index, holder := range v.Holders {
+		record.Holders[index] = &catalogpb.HolderRecord{
+			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping,
+			Missing: []byte(holder.Missing), Owed: []byte(holder.Owed),
+			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved),
+		}
+	}
+	return record
+}
+
+func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
+	volume := &Volume{
+		ID: id, Version: record.Version, LastGeneration: record.LastGeneration, LastPlacement: record.LastPlacement,
+		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes,
+		Holders: make([]Holder, len(record.Holders)),
+	}
+	for index, holder := range record.Holders {
+		volume.Holders[index] = Holder{
+			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping,
+			Missing: seqset.Set(holder.Missing), Owed: seqset.Set(holder.Owed),
+			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved),
+		}
+	}
+	return volume
+}
