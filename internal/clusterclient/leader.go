@@ -1,0 +1,208 @@
+package clusterclient
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/liveness"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+	// maxUnreachableRounds is the number of consecutive rounds without a voter's response that fails a call. The
+	// second round distinguishes a broken connection from a refused one.
+	maxUnreachableRounds = 2
+)
+
+// group is a link.Caller for the leader of one Raft group.
+type group struct {
+	client *Client
+	id     uint32
+	// leader is the member that answered last, or nil.
+	leader atomic.Pointer[member]
+}
+
+// GetLeader returns a caller for a group's leader. A call follows redirects and tries the other members until ctx
+// ends, or until no voter is reachable; it then returns CodeUnavailable. A member's response other than
+// CodeNotLeader is final.
+func (c *Client) GetLeader(groupID uint32) link.Caller { return c.getGroup(groupID) }
+
+// ListReplicas returns a caller for each of a group's voters, the presumed leader first.
+func (c *Client) ListReplicas(groupID uint32) []link.Caller {
+	g := c.getGroup(groupID)
+	voters, _ := g.listAddresses()
+	replicas := make([]link.Caller, 0, len(voters)+1)
+	leader := g.leader.Load()
+	if leader != nil {
+		replicas = append(replicas, leader)
+	}
+	for _, address := range voters {
+		if leader == nil || address != leader.address {
+			replicas = append(replicas, c.getMember(address))
+		}
+	}
+	return replicas
+}
+
+func (c *Client) getGroup(groupID uint32) *group {
+	value, ok := c.groups.Load(groupID)
+	if !ok {
+		value, _ = c.groups.LoadOrStore(groupID, &group{client: c, id: groupID})
+	}
+	return value.(*group)
+}
+
+// listAddresses returns the group's intended voters and all coordinators. Without a directory, every configured
+// coordinator counts as a voter.
+func (g *group) listAddresses() (voters, coordinators []string) {
+	directory := g.client.GetDirectory()
+	switch {
+	case directory == nil:
+		return g.client.options.CoordinatorAddresses, nil
+	case int64(g.id) >= int64(len(directory.Groups)):
+		return nil, nil
+	}
+	return directory.Groups[g.id].Voters, directory.CoordinatorAddresses
+}
+
+// result is the outcome of one call to one member.
+type result struct {
+	response link.Response
+	err      error
+}
+
+func (r result) isFinal() bool {
+	return liveness.IsResponse(r.err) && link.GetCode(r.err) != link.CodeNotLeader
+}
+
+// Call implements link.Caller.
+func (g *group) Call(ctx context.Context, request link.Request) (link.Response, error) {
+	if g.client.ctx.Err() != nil {
+		return link.Response{}, errClosed
+	}
+	if voters, _ := g.listAddresses(); len(voters) == 0 {
+		return link.Response{}, link.Errorf(link.CodeInvalid, "group %d has no known members", g.id)
+	}
+	attempt := func(m *member) result { return g.callWithHedge(ctx, m, request) }
+	unreachableRounds := 0
+	for round := 0; ; round++ {
+		last, isReachable := g.runRound(ctx, round, attempt)
+		if last.isFinal() {
+			return last.response, last.err
+		}
+		if unreachableRounds++; isReachable {
+			unreachableRounds = 0
+		}
+		if unreachableRounds == maxUnreachableRounds {
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "no member of group %d is reachable: %v", g.id, last.err)
+		}
+		if !liveness.Sleep(ctx, computeRetryDelay(round)) || g.client.ctx.Err() != nil {
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "no leader of group %d responded: %v", g.id, last.err)
+		}
+	}
+}
+
+func computeRetryDelay(round int) time.Duration {
+	return min(minRetryDelay<<min(round, 8), maxRetryDelay)
+}
+
+// runRound tries each member at most once until a result is final: the presumed leader, then the voters, with
+// redirects taking priority. Every fourth round adds the other coordinators, one of which leads while the group is
+// being moved. isReachable reports whether a voter responded.
+func (g *group) runRound(ctx context.Context, round int, attempt func(*member) result) (last result, isReachable bool) {
+	voters, coordinators := g.listAddresses()
+	if round%4 != 1 {
+		coordinators = nil
+	}
+	var buffer [8]string
+	tried := buffer[:0]
+	presumed := g.leader.Load()
+	for next := presumed; ; {
+		if next != nil {
+			if last = attempt(next); last.isFinal() {
+				return last, true
+			}
+			tried = append(tried, next.address)
+			isReachable = isReachable || liveness.IsResponse(last.err) && slices.Contains(voters, next.address)
+			if ctx.Err() != nil {
+				return last, true
+			}
+		}
+		address, ok := findUntried(tried, []string{link.GetRedirect(last.err)}, voters, coordinators)
+		if !ok {
+			if last.err == nil {
+				last.err = errNoMember
+			}
+			return last, isReachable
+		}
+		next = g.client.getMember(address)
+	}
+}
+
+// errNoMember is not final, so the round continues.
+var errNoMember = link.Errorf(link.CodeNotLeader, "no member is responsive")
+
+func findUntried(tried []string, addressLists ...[]string) (string, bool) {
+	for _, addresses := range addressLists {
+		for _, address := range addresses {
+			if address != "" && !slices.Contains(tried, address) {
+				return address, true
+			}
+		}
+	}
+	return "", false
+}
+
+// callMember records m as the leader if its result is final, unless another call has recorded one meanwhile.
+func (g *group) callMember(m *member, call func() (link.Response, error)) (r result) {
+	presumed := g.leader.Load()
+	if r.response, r.err = call(); r.isFinal() && presumed != m {
+		g.leader.CompareAndSwap(presumed, m)
+	}
+	return r
+}
+
+// callWithHedge calls primary and, while primary is unresponsive, the other members too. The first final result
+// wins. The primary call is never cancelled on suspicion alone, so a slow leader does not execute it twice.
+func (g *group) callWithHedge(ctx context.Context, primary *member, request link.Request) result {
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hedgeResult := make(chan result, 1)
+	stop := primary.AfterStall(func() {
+		hedgeResult <- g.runHedge(callCtx, primary, request)
+		cancel()
+	})
+	r := g.callMember(primary, func() (link.Response, error) { return primary.Call(callCtx, request) })
+	if stop() {
+		return r
+	}
+	cancel()
+	if hedged := <-hedgeResult; !r.isFinal() && hedged.isFinal() {
+		return hedged
+	}
+	return r
+}
+
+// runHedge polls the responsive members other than primary until one returns a final result or ctx ends.
+func (g *group) runHedge(ctx context.Context, primary *member, request link.Request) result {
+	attempt := func(m *member) result {
+		if m == primary || !m.IsResponsive() {
+			return result{err: errNoMember}
+		}
+		return g.callMember(m, func() (link.Response, error) { return m.CallUntilStall(ctx, request) })
+	}
+	for round := 0; ; round++ {
+		if !primary.IsResponsive() {
+			if last, _ := g.runRound(ctx, round, attempt); last.isFinal() {
+				return last
+			}
+		}
+		if !liveness.Sleep(ctx, computeRetryDelay(round)) {
+			return result{err: ctx.Err()}
+		}
+	}
+}

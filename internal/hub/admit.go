@@ -1,0 +1,128 @@
+package hub
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// An incumbent has one heartbeat interval, within these bounds, to answer when another boot connects.
+	minProbeTimeout = 500 * time.Millisecond
+	maxProbeTimeout = 2 * time.Second
+	maxRunningTime  = 100 * 365 * 24 * time.Hour
+)
+
+// enrollPeer issues a certificate for an invitation, or renews the connection's certificate.
+func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollRequest) (*wire.EnrollResponse, error) {
+	authority := p.hub.config.Authority
+	if len(request.PublicKey) != ed25519.PublicKeySize {
+		return nil, link.Errorf(link.CodeInvalid,
+			"public_key has %d bytes; expected %d", len(request.PublicKey), ed25519.PublicKeySize)
+	}
+	peerID, invitationID := p.principal.PeerID, p.principal.InvitationID
+	if p.principal.Role == identity.RoleAnonymous {
+		invitation, err := authority.VerifyInvitation(request.Invitation)
+		if err != nil {
+			return nil, link.Errorf(link.CodeDenied, "invitation is refused: %v", err)
+		}
+		peerID, invitationID = authority.DerivePeerID(invitation.PeerName, request.PublicKey), invitation.ID
+	} else if !bytes.Equal(request.PublicKey, getPublicKey(link.GetConn(ctx))) {
+		return nil, link.Errorf(link.CodeDenied, "public_key %x differs from that of the certificate to renew", request.PublicKey)
+	}
+	settings, err := p.hub.waitForSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := settings.checkRevocation(peerID, invitationID); err != nil {
+		return nil, err
+	}
+	certificate, err := authority.IssuePeerCertificate(peerID, invitationID, request.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.EnrollResponse{Certificate: certificate}, nil
+}
+
+// getPublicKey returns the key of a peer's certificate.
+func getPublicKey(conn *link.Conn) []byte {
+	key, _ := conn.GetTLSState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+// admitPeer serves Hello: it makes the connection the peer's session.
+func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest) (*wire.HelloResponse, error) {
+	h, conn, receivedAt := p.hub, link.GetConn(ctx), time.Now()
+	spec, err := normalizeSpec(request.Spec, conn.RemoteAddr())
+	if err != nil {
+		return nil, err
+	}
+	if err := p.checkName(spec.Name, getPublicKey(conn)); err != nil {
+		return nil, err
+	}
+	if request.RunningMs < 0 || request.RunningMs > maxRunningTime.Milliseconds() {
+		return nil, link.Errorf(link.CodeInvalid,
+			"running_ms is %d; expected 0 to %d", request.RunningMs, maxRunningTime.Milliseconds())
+	}
+	settings, err := h.waitForSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := settings.checkRevocation(p.principal.PeerID, p.principal.InvitationID); err != nil {
+		return nil, err
+	}
+	s := newSession(conn, p.principal, request, spec, receivedAt)
+	for isInstalled := false; !isInstalled; {
+		incumbent := h.getSession(p.principal.PeerID)
+		if incumbent != nil && incumbent.conn == conn {
+			break
+		}
+		if err := checkIncumbent(ctx, incumbent, s, settings.heartbeatInterval); err != nil {
+			return nil, err
+		}
+		if isInstalled, err = h.installSession(s, incumbent, settings); err != nil {
+			return nil, err
+		}
+	}
+	h.pending.release(conn.RemoteAddr())
+	return &wire.HelloResponse{
+		GatewayAddresses:    settings.gatewayAddresses,
+		HeartbeatIntervalMs: settings.heartbeatInterval.Milliseconds(),
+		RenewCertificate:    p.principal.NeedsRenewal,
+	}, nil
+}
+
+// checkName enforces the name of a personal invitation. Such a peer's ID derives from that name, and any other
+// peer's from its key.
+func (p *peerHandler) checkName(name string, publicKey []byte) error {
+	authority, peerID := p.hub.config.Authority, p.principal.PeerID
+	if authority.DerivePeerID("", publicKey) == peerID || authority.DerivePeerID(name, publicKey) == peerID {
+		return nil
+	}
+	return link.Errorf(link.CodeInvalid, "name is %q; expected the name in the peer's personal invitation", name)
+}
+
+// checkIncumbent returns CodeConflict when incumbent is another boot, started before challenger, and answers.
+func checkIncumbent(ctx context.Context, incumbent, challenger *session, heartbeatInterval time.Duration) error {
+	if incumbent == nil || incumbent.bootID == challenger.bootID || challenger.startedAt.Before(incumbent.startedAt) {
+		return nil
+	}
+	probeCtx, cancel := context.WithTimeout(ctx, min(max(heartbeatInterval, minProbeTimeout), maxProbeTimeout))
+	defer cancel()
+	start := time.Now()
+	_, err := wire.Ping.Call(probeCtx, incumbent.conn, &wire.PingRequest{})
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if link.IsTransportError(err) || err != nil && incumbent.conn.GetIdleTime() >= time.Since(start) {
+		return nil
+	}
+	return link.Errorf(link.CodeConflict,
+		"peer %016x is already connected by a process that started earlier; stop one of them, or enrol with a new data directory",
+		incumbent.principal.PeerID)
+}

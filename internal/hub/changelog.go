@@ -1,0 +1,138 @@
+package hub
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// changeLogCapacity is the number of changes by which a watcher may lag before it gets a snapshot.
+	changeLogCapacity = 1 << 14
+	// batchDelay lets changes accumulate before a watch is answered.
+	batchDelay = 20 * time.Millisecond
+)
+
+// changeLog is the set of online peers and a ring of its latest changes.
+type changeLog struct {
+	mutex       sync.RWMutex
+	incarnation uint64
+	isSettled   bool
+	online      map[uint64]*wire.PeerPresence
+	// cursor counts the changes. Change i is entries[i%len(entries)]: a peer's presence, or nil for settling.
+	cursor  uint64
+	entries []*wire.PeerPresence
+	// changed is closed and replaced by every change.
+	changed chan struct{}
+}
+
+func newChangeLog(capacity int) *changeLog {
+	log := &changeLog{
+		online:  make(map[uint64]*wire.PeerPresence),
+		entries: make([]*wire.PeerPresence, capacity),
+		changed: make(chan struct{}),
+	}
+	log.startIncarnation()
+	return log
+}
+
+func (l *changeLog) startIncarnation() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.incarnation, l.isSettled = rand.Uint64()|1, false
+	l.appendEntry(nil)
+}
+
+func (l *changeLog) markSettled() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isSettled {
+		l.isSettled = true
+		l.appendEntry(nil)
+	}
+}
+
+func (l *changeLog) append(presence *wire.PeerPresence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case presence.Online:
+		l.online[presence.PeerId] = presence
+		l.appendEntry(presence)
+	case l.online[presence.PeerId] != nil:
+		delete(l.online, presence.PeerId)
+		l.appendEntry(&wire.PeerPresence{PeerId: presence.PeerId})
+	}
+}
+
+func (l *changeLog) appendEntry(presence *wire.PeerPresence) {
+	l.entries[l.cursor%uint64(len(l.entries))] = presence
+	l.cursor++
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// getChangeSignal returns a channel that the next change closes, or nil when the watcher is not up to date.
+func (l *changeLog) getChangeSignal(request *wire.WatchPresenceRequest) <-chan struct{} {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if request.Incarnation != l.incarnation || request.Cursor != l.cursor {
+		return nil
+	}
+	return l.changed
+}
+
+// readChanges returns the last change of each peer since the request's cursor, or a snapshot if the ring lacks some.
+func (l *changeLog) readChanges(request *wire.WatchPresenceRequest) *wire.WatchPresenceResponse {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	response := &wire.WatchPresenceResponse{Incarnation: l.incarnation, Cursor: l.cursor, Settled: l.isSettled}
+	capacity := uint64(len(l.entries))
+	if request.Incarnation != l.incarnation || request.Cursor > l.cursor || l.cursor-request.Cursor > capacity {
+		response.Snapshot = true
+		response.Peers = make([]*wire.PeerPresence, 0, len(l.online))
+		for _, presence := range l.online {
+			response.Peers = append(response.Peers, presence)
+		}
+		return response
+	}
+	isListed := make(map[uint64]bool)
+	for cursor := l.cursor; cursor > request.Cursor; cursor-- {
+		if presence := l.entries[(cursor-1)%capacity]; presence != nil && !isListed[presence.PeerId] {
+			isListed[presence.PeerId] = true
+			response.Peers = append(response.Peers, presence)
+		}
+	}
+	return response
+}
+
+// watchPresence serves WatchPresence.
+func (h *Hub) watchPresence(ctx context.Context, request *wire.WatchPresenceRequest) (*wire.WatchPresenceResponse, error) {
+	if changed := h.log.getChangeSignal(request); changed != nil {
+		maxWait := time.Second
+		if settings := h.settings.Load(); settings != nil {
+			maxWait = settings.heartbeatInterval
+		}
+		timer := time.NewTimer(maxWait)
+		defer timer.Stop()
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	if request.Incarnation != 0 && !liveness.Sleep(ctx, batchDelay) {
+		return nil, ctx.Err()
+	}
+	// A gateway that has just resumed must not repeat that it is settled.
+	h.mutex.Lock()
+	if h.serveCtx != nil && h.serveCtx.Err() == nil {
+		h.checkSuspension(time.Now())
+	}
+	h.mutex.Unlock()
+	return h.log.readChanges(request), nil
+}

@@ -1,0 +1,234 @@
+// Package hub is a gateway's link side. It enrols peers, holds their connections, publishes their presence, and
+// forwards other servers' calls to them.
+//
+// A peer has at most one session on a hub. A hub that may have missed its peers through its own fault starts a new
+// unsettled incarnation before it reports any of them offline, so that watchers treat them as unknown.
+//
+// All methods are safe for concurrent use. GetPeer, IsLocal and the choice of a route take no lock.
+package hub
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Config configures a Hub.
+type Config struct {
+	Authority *identity.Authority
+	// Pool dials the other gateways.
+	Pool *link.Pool
+	// AdvertiseAddress is this gateway's address in the directory.
+	AdvertiseAddress string
+	// ServerMux, which may be nil, receives the servers' requests that the hub does not serve.
+	ServerMux *link.Mux
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Hub holds a gateway's connections to peers.
+type Hub struct {
+	config    Config
+	timeouts  timeouts
+	view      *presence.View
+	log       *changeLog
+	serverMux *link.Mux
+	pending   pendingConnections
+	sessions  sync.Map // peer ID to *session
+
+	settings atomic.Pointer[settings]
+	// settingsMutex serializes SetDirectory.
+	settingsMutex sync.Mutex
+	// hasSettings is closed by the first SetDirectory. settingsChanged is signalled by each.
+	hasSettings     chan struct{}
+	settingsChanged chan struct{}
+
+	// mutex orders the changes of sessions and their publication, and guards the fields below.
+	mutex        sync.Mutex
+	sessionCount int
+	observer     observer
+	// serveCtx is Serve's context. Nothing is published after it ends.
+	serveCtx  context.Context
+	waitGroup sync.WaitGroup
+}
+
+// timeouts are the durations that do not depend on the heartbeat interval.
+type timeouts struct {
+	// hello is the time from accepting a connection to its Hello, or to a server's first request.
+	hello time.Duration
+	// reconnect is the longest time that a peer waits between attempts to connect.
+	reconnect time.Duration
+}
+
+var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 5 * time.Second}
+
+// settings is the part of the directory that a hub uses. It is immutable.
+type settings struct {
+	gatewayAddresses     []string
+	heartbeatInterval    time.Duration
+	isRegistered         bool
+	revokedPeerIDs       map[uint64]bool
+	revokedInvitationIDs map[uint64]bool
+}
+
+// New returns a hub. It accepts peers once both Serve and SetDirectory have been called.
+func New(config Config) *Hub {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.ServerMux == nil {
+		config.ServerMux = link.NewMux()
+	}
+	h := &Hub{
+		config:          config,
+		timeouts:        defaultTimeouts,
+		log:             newChangeLog(changeLogCapacity),
+		serverMux:       link.NewMux(),
+		hasSettings:     make(chan struct{}),
+		settingsChanged: make(chan struct{}, 1),
+	}
+	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
+	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux)
+	return h
+}
+
+// Serve accepts connections until ctx ends, and returns after closing them. It may be called once.
+func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.mutex.Lock()
+	h.serveCtx = ctx
+	h.mutex.Unlock()
+	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
+
+	tracked := &trackingListener{Listener: listener, pending: &h.pending, timeout: h.timeouts.hello}
+	err := link.Serve(ctx, tracked, h.config.Authority.NewServerTLS(), h.acceptConnection)
+
+	h.mutex.Lock()
+	cancel()
+	h.mutex.Unlock()
+	h.waitGroup.Wait()
+	h.pending.closeAll()
+	h.view.Close()
+	return err
+}
+
+// SetDirectory applies a new directory, and disconnects the peers that it revokes.
+func (h *Hub) SetDirectory(directory *wire.Directory) {
+	next := &settings{
+		gatewayAddresses:     directory.GetGatewayAddresses(),
+		heartbeatInterval:    directory.GetSettings().GetHeartbeatInterval(),
+		isRegistered:         slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),
+		revokedPeerIDs:       makeSet(directory.GetRevokedPeerIds()),
+		revokedInvitationIDs: makeSet(directory.GetRevokedInvitationIds()),
+	}
+	if next.heartbeatInterval <= 0 {
+		next.heartbeatInterval = wire.NewDefaultSettings().GetHeartbeatInterval()
+	}
+	if len(next.gatewayAddresses) == 0 {
+		next.gatewayAddresses = []string{h.config.AdvertiseAddress}
+	}
+	h.settingsMutex.Lock()
+	defer h.settingsMutex.Unlock()
+
+	h.mutex.Lock()
+	previous := h.settings.Swap(next)
+	if previous == nil || previous.isRegistered != next.isRegistered {
+		h.startIncarnation(time.Now())
+	}
+	h.mutex.Unlock()
+	if previous == nil {
+		close(h.hasSettings)
+	}
+	select {
+	case h.settingsChanged <- struct{}{}:
+	default:
+	}
+
+	h.view.SetGateways(next.gatewayAddresses, next.heartbeatInterval)
+	for s := range h.iterateSessions {
+		if err := next.checkRevocation(s.principal.PeerID, s.principal.InvitationID); err != nil {
+			h.closeSession(s, "revoked")
+		}
+	}
+}
+
+func makeSet(ids []uint64) map[uint64]bool {
+	set := make(map[uint64]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+func (s *settings) checkRevocation(peerID, invitationID uint64) error {
+	switch {
+	case s.revokedPeerIDs[peerID]:
+		return link.Errorf(link.CodeDenied, "peer %016x is revoked; contact the archive's operator", peerID)
+	case s.revokedInvitationIDs[invitationID]:
+		return link.Errorf(link.CodeDenied, "invitation %016x is revoked; ask the archive's operator for a new one", invitationID)
+	}
+	return nil
+}
+
+func (h *Hub) waitForSettings(ctx context.Context) (*settings, error) {
+	select {
+	case <-h.hasSettings:
+		return h.settings.Load(), nil
+	case <-ctx.Done():
+		return nil, link.Errorf(link.CodeUnavailable, "gateway %s has no directory yet", h.config.AdvertiseAddress)
+	}
+}
+
+// GetPeer returns the peer's state on any gateway and, when it is online, its presence, which must not be modified.
+func (h *Hub) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence) {
+	if local := h.getLocalPresence(peerID); local.GetOnline() {
+		return presence.Online, local
+	}
+	return h.view.GetPeer(peerID)
+}
+
+// IsLocal returns whether the peer is online on this gateway.
+func (h *Hub) IsLocal(peerID uint64) bool { return h.getLocalPresence(peerID).GetOnline() }
+
+// ListLocalPeers returns the IDs of the peers that are online on this gateway, in ascending order.
+func (h *Hub) ListLocalPeers() []uint64 { return h.appendLocalPeers(nil) }
+
+// ListOnlinePeers returns the IDs of the peers that are online on any gateway, in ascending order.
+func (h *Hub) ListOnlinePeers() []uint64 { return h.appendLocalPeers(h.view.ListOnlinePeers()) }
+
+func (h *Hub) appendLocalPeers(peerIDs []uint64) []uint64 {
+	for s := range h.iterateSessions {
+		if s.presence.Load().Online {
+			peerIDs = append(peerIDs, s.principal.PeerID)
+		}
+	}
+	slices.Sort(peerIDs)
+	return slices.Compact(peerIDs)
+}
+
+func (h *Hub) getLocalPresence(peerID uint64) *wire.PeerPresence {
+	if s := h.getSession(peerID); s != nil {
+		return s.presence.Load()
+	}
+	return nil
+}
+
+func (h *Hub) getSession(peerID uint64) *session {
+	value, _ := h.sessions.Load(peerID)
+	s, _ := value.(*session)
+	return s
+}
+
+func (h *Hub) iterateSessions(yield func(*session) bool) {
+	h.sessions.Range(func(_, value any) bool { return yield(value.(*session)) })
+}

@@ -1,0 +1,90 @@
+package hub
+
+import (
+	"net"
+	"net/netip"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	maxLabelBytes      = 64
+	minTimeZoneMinutes = -12 * 60
+	maxTimeZoneMinutes = 14 * 60
+	// maxDeclaredBytes, 64 TiB, keeps a sum over 131,000 peers within an int64.
+	maxDeclaredBytes = 1 << 46
+	ipv4PrefixBits   = 24
+	ipv6PrefixBits   = 48
+)
+
+// normalizeSpec validates spec and returns a copy that has a network and no unknown fields.
+func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec, error) {
+	if spec == nil {
+		return nil, link.Errorf(link.CodeInvalid, "spec is missing")
+	}
+	if err := validateLabel("name", spec.Name); err != nil {
+		return nil, err
+	}
+	if err := validateLabel("network", spec.Network); err != nil {
+		return nil, err
+	}
+	switch minutes := spec.GetTimeZoneMinutes(); {
+	case minutes < minTimeZoneMinutes || minutes > maxTimeZoneMinutes:
+		return nil, link.Errorf(link.CodeInvalid,
+			"time_zone_minutes is %d; expected %d to %d", minutes, minTimeZoneMinutes, maxTimeZoneMinutes)
+	case spec.QuotaBytes < 0 || spec.QuotaBytes > maxDeclaredBytes:
+		return nil, link.Errorf(link.CodeInvalid, "quota_bytes is %d; expected 0 to %d", spec.QuotaBytes, int64(maxDeclaredBytes))
+	case spec.UplinkBytesPerSecond < 0 || spec.UplinkBytesPerSecond > maxDeclaredBytes:
+		return nil, link.Errorf(link.CodeInvalid,
+			"uplink_bytes_per_second is %d; expected 0 to %d", spec.UplinkBytesPerSecond, int64(maxDeclaredBytes))
+	}
+	normalized := &wire.PeerSpec{
+		Name:                 spec.Name,
+		TimeZoneMinutes:      spec.TimeZoneMinutes,
+		Network:              spec.Network,
+		QuotaBytes:           spec.QuotaBytes,
+		UplinkBytesPerSecond: spec.UplinkBytesPerSecond,
+	}
+	if normalized.Network == "" {
+		normalized.Network = formatPrefix(remoteAddress)
+	}
+	return normalized, nil
+}
+
+// validateLabel keeps control and invisible characters out of logs and terminals.
+func validateLabel(field, value string) error {
+	if len(value) > maxLabelBytes {
+		return link.Errorf(link.CodeInvalid, "%s has %d bytes; the limit is %d", field, len(value), maxLabelBytes)
+	}
+	if !utf8.ValidString(value) || strings.ContainsFunc(value, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return link.Errorf(link.CodeInvalid, "%s is %q; expected printable UTF-8 characters", field, value)
+	}
+	return nil
+}
+
+// formatPrefix returns the /24 or /48 prefix of address, or "" when it is not an IP address.
+func formatPrefix(address net.Addr) string {
+	addressAndPort, err := netip.ParseAddrPort(address.String())
+	if err != nil {
+		return ""
+	}
+	ip, bits := addressAndPort.Addr().Unmap(), ipv6PrefixBits
+	if ip.Is4() {
+		bits = ipv4PrefixBits
+	}
+	return netip.PrefixFrom(ip, bits).Masked().String()
+}
+
+// normalizeHealth returns a copy of health that has a bounded used_bytes and no unknown fields.
+func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
+	return &wire.PeerHealth{
+		Serving:          health.GetServing(),
+		Accepting:        health.GetAccepting(),
+		UsedBytes:        min(max(health.GetUsedBytes(), 0), maxDeclaredBytes),
+		InventoryVersion: health.GetInventoryVersion(),
+	}
+}

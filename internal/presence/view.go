@@ -1,0 +1,206 @@
+// Package presence merges the gateways' lists of connected peers into one view, and routes calls to peers.
+//
+// A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
+// only when a home gateway is observed, is settled and lacks it. Every other case is Unknown, so a failure of the
+// archive's own machines never looks like a mass departure.
+//
+// All methods are safe for concurrent use. Reading the view takes no lock.
+package presence
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// State is what is known about a peer's reachability.
+type State uint8
+
+// The states of a peer.
+const (
+	Unknown State = iota
+	Offline
+	Online
+)
+
+// String returns the state's lower-case name.
+func (s State) String() string {
+	switch s {
+	case Unknown:
+		return "unknown"
+	case Offline:
+		return "offline"
+	case Online:
+		return "online"
+	}
+	return fmt.Sprintf("State(%d)", uint8(s))
+}
+
+// Event is a change of one peer's presence.
+type Event struct {
+	PeerID   uint64
+	Online   bool
+	Presence *wire.PeerPresence
+}
+
+// peerLink is a peer's connection to one gateway.
+type peerLink struct {
+	gateway  *gateway
+	presence *wire.PeerPresence
+}
+
+// View is the merged presence of every gateway.
+type View struct {
+	getCaller    func(address string) link.Caller
+	onChange     func(peerID uint64)
+	localAddress string
+
+	// links maps the ID of each online peer to an immutable []peerLink, oldest connection first.
+	links              sync.Map
+	gateways           atomic.Pointer[[]*gateway] // sorted by address
+	heartbeatInterval  atomic.Int64
+	hasOnlinePeers     atomic.Bool
+	observationVersion atomic.Uint64
+
+	// updateMutex serializes the watchers' updates. It guards linkCount and each gateway's peerIDs.
+	updateMutex sync.Mutex
+	linkCount   int
+
+	// configurationMutex serializes SetGateways and Close.
+	configurationMutex sync.Mutex
+	isClosed           bool
+}
+
+// NewView returns a view without gateways. onChange, which may be nil, is called after a gateway adds, changes or
+// removes a peer. It must not block, may be called concurrently, and may call the view's read methods.
+func NewView(pool *link.Pool, onChange func(peerID uint64)) *View {
+	return newView(pool.Get, onChange)
+}
+
+// NewGatewayView returns the view of the gateway at localAddress. It watches that gateway through localCaller and
+// never routes through it, because a gateway calls its own peers directly.
+func NewGatewayView(pool *link.Pool, localAddress string, localCaller link.Caller) *View {
+	view := newView(func(address string) link.Caller {
+		if address == localAddress {
+			return localCaller
+		}
+		return pool.Get(address)
+	}, nil)
+	view.localAddress = localAddress
+	return view
+}
+
+func newView(getCaller func(address string) link.Caller, onChange func(peerID uint64)) *View {
+	view := &View{getCaller: getCaller, onChange: onChange}
+	view.gateways.Store(new([]*gateway))
+	return view
+}
+
+// SetGateways replaces the set of watched gateways.
+func (v *View) SetGateways(addresses []string, heartbeatInterval time.Duration) {
+	v.configurationMutex.Lock()
+	defer v.configurationMutex.Unlock()
+	if !v.isClosed {
+		v.heartbeatInterval.Store(int64(heartbeatInterval))
+		v.replaceGateways(addresses)
+	}
+}
+
+// Close stops watching. Every peer is Unknown afterwards.
+func (v *View) Close() {
+	v.configurationMutex.Lock()
+	defer v.configurationMutex.Unlock()
+	v.isClosed = true
+	v.replaceGateways(nil)
+}
+
+func (v *View) replaceGateways(addresses []string) {
+	previous := *v.gateways.Load()
+	var gateways []*gateway
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		if index := slices.IndexFunc(previous, func(g *gateway) bool { return g.address == address }); index >= 0 {
+			gateways = append(gateways, previous[index])
+		} else {
+			gateways = append(gateways, v.startWatcher(address))
+		}
+	}
+	if slices.Equal(gateways, previous) {
+		return
+	}
+	v.gateways.Store(&gateways)
+	for _, removed := range previous {
+		if !slices.Contains(gateways, removed) {
+			removed.stopWatcher()
+		}
+	}
+	v.observationVersion.Add(1)
+}
+
+// GetPeer returns the peer's state and, when it is Online, the presence of its newest connection, which the caller
+// must not modify. A changed ConnectionId means that the peer gained or lost a connection.
+func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
+	if links := v.getLinks(peerID); len(links) > 0 {
+		return Online, links[len(links)-1].presence
+	}
+	state := Unknown
+	for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
+		if home == nil {
+			break
+		}
+		switch home.getObservation() {
+		case observationPending:
+			return Unknown, nil
+		case observationSettled:
+			state = Offline
+		case observationLost, observationUnsettled:
+		}
+	}
+	// A watcher adds a gateway's links before it publishes the observation, so they may have appeared meanwhile.
+	hasOnlinePeers := v.hasOnlinePeers.Load()
+	if links := v.getLinks(peerID); len(links) > 0 {
+		return Online, links[len(links)-1].presence
+	}
+	if !hasOnlinePeers {
+		return Unknown, nil
+	}
+	return state, nil
+}
+
+// GetObservationVersion returns a number that changes whenever peers may have moved between Offline and Unknown
+// without a call of onChange. Callers then read all peers again.
+func (v *View) GetObservationVersion() uint64 { return v.observationVersion.Load() }
+
+// ListOnlinePeers returns the IDs of the Online peers in ascending order.
+func (v *View) ListOnlinePeers() []uint64 {
+	var peerIDs []uint64
+	for peerID := range v.links.Range {
+		peerIDs = append(peerIDs, peerID.(uint64))
+	}
+	slices.Sort(peerIDs)
+	return slices.Compact(peerIDs)
+}
+
+// GetGateway returns the address of a gateway that is linked to the peer, a responsive one if possible.
+func (v *View) GetGateway(peerID uint64) (address string, ok bool) {
+	var best *gateway
+	for _, candidate := range v.getLinks(peerID) {
+		if best == nil || isPreferred(peerID, candidate.gateway, best) {
+			best = candidate.gateway
+		}
+	}
+	if best == nil {
+		return "", false
+	}
+	return best.address, true
+}
+
+func (v *View) getLinks(peerID uint64) []peerLink {
+	value, _ := v.links.Load(peerID)
+	links, _ := value.([]peerLink)
+	return links
+}

@@ -1,0 +1,171 @@
+package presence
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	watchRetryInterval = 100 * time.Millisecond
+	// A watch may last one heartbeat interval plus the larger of two intervals and minWatchMargin.
+	minWatchMargin = time.Second
+	// snapshotTimeout applies to a lost gateway, whose snapshot may be megabytes long.
+	snapshotTimeout = 30 * time.Second
+)
+
+// observation is the view's knowledge of one gateway.
+type observation uint32
+
+const (
+	// observationPending lasts until the first watch succeeds or fails.
+	observationPending observation = iota
+	observationLost
+	observationUnsettled
+	observationSettled
+)
+
+// gateway is one watched gateway.
+type gateway struct {
+	address     string
+	addressHash uint64
+	monitor     *liveness.Monitor
+	observation atomic.Uint32
+	peerIDs     map[uint64]struct{}
+	cancel      context.CancelFunc
+	done        chan struct{}
+}
+
+func (g *gateway) getObservation() observation { return observation(g.observation.Load()) }
+
+func (g *gateway) stopWatcher() {
+	g.cancel()
+	<-g.done
+	g.monitor.Close()
+}
+
+func (v *View) startWatcher(address string) *gateway {
+	ctx, cancel := context.WithCancel(context.Background())
+	caller := v.getCaller(address)
+	g := &gateway{
+		address:     address,
+		addressHash: hashAddress(address),
+		monitor:     liveness.NewMonitor(caller),
+		peerIDs:     make(map[uint64]struct{}),
+		cancel:      cancel,
+		done:        make(chan struct{}),
+	}
+	go v.watchGateway(ctx, g, caller)
+	return g
+}
+
+// watchGateway bypasses the monitor, which would otherwise probe for as long as a long poll is open.
+func (v *View) watchGateway(ctx context.Context, g *gateway, caller link.Caller) {
+	defer close(g.done)
+	request := &wire.WatchPresenceRequest{}
+	for {
+		interval := time.Duration(v.heartbeatInterval.Load())
+		timeout := interval + max(2*interval, minWatchMargin)
+		if g.getObservation() == observationLost {
+			timeout = max(timeout, snapshotTimeout)
+		}
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		response, err := wire.WatchPresence.Call(callCtx, caller, request)
+		cancel()
+		if err == nil {
+			next := observationUnsettled
+			if response.Settled {
+				next = observationSettled
+			}
+			v.applyUpdate(g, next, response)
+			request = &wire.WatchPresenceRequest{Incarnation: response.Incarnation, Cursor: response.Cursor}
+			continue
+		}
+		v.applyUpdate(g, observationLost, &wire.WatchPresenceResponse{Snapshot: true})
+		g.monitor.ReportFailure()
+		request = &wire.WatchPresenceRequest{}
+		if !liveness.Sleep(ctx, watchRetryInterval) {
+			return
+		}
+	}
+}
+
+func (v *View) applyUpdate(g *gateway, next observation, response *wire.WatchPresenceResponse) {
+	changedPeerIDs := v.updateLinks(g, next, response)
+	if v.onChange != nil {
+		for _, peerID := range changedPeerIDs {
+			v.onChange(peerID)
+		}
+	}
+}
+
+// updateLinks applies a response and returns the IDs of the changed peers. Readers take no lock, so whatever makes a
+// missing peer Unknown is stored before the links change, and whatever makes it Offline is stored after.
+func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPresenceResponse) []uint64 {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	previous, hadOnlinePeers := g.getObservation(), v.hasOnlinePeers.Load()
+
+	changes := make(map[uint64]*wire.PeerPresence, len(response.Peers))
+	if response.Snapshot {
+		for peerID := range g.peerIDs {
+			changes[peerID] = nil
+		}
+	}
+	for _, presence := range response.Peers {
+		changes[presence.PeerId] = presence
+	}
+	v.linkCount -= len(g.peerIDs)
+	for peerID, presence := range changes {
+		if presence.GetOnline() {
+			g.peerIDs[peerID] = struct{}{}
+		} else {
+			delete(g.peerIDs, peerID)
+		}
+	}
+	v.linkCount += len(g.peerIDs)
+
+	if previous == observationSettled {
+		g.observation.Store(uint32(next))
+	}
+	if v.linkCount == 0 {
+		v.hasOnlinePeers.Store(false)
+	}
+	changedPeerIDs := make([]uint64, 0, len(changes))
+	for peerID, presence := range changes {
+		v.setLink(peerID, g, presence)
+		changedPeerIDs = append(changedPeerIDs, peerID)
+	}
+	g.observation.Store(uint32(next))
+	v.hasOnlinePeers.Store(v.linkCount > 0)
+	if next != previous || hadOnlinePeers != (v.linkCount > 0) {
+		v.observationVersion.Add(1)
+	}
+	return changedPeerIDs
+}
+
+// setLink replaces the peer's link to g, or removes it when presence is nil or offline.
+func (v *View) setLink(peerID uint64, g *gateway, presence *wire.PeerPresence) {
+	links := slices.Clone(v.getLinks(peerID))
+	index := slices.IndexFunc(links, func(l peerLink) bool { return l.gateway == g })
+	if index >= 0 && presence.GetOnline() && links[index].presence.ConnectionId == presence.ConnectionId {
+		links[index].presence = presence
+	} else {
+		if index >= 0 {
+			links = slices.Delete(links, index, index+1)
+		}
+		if presence.GetOnline() {
+			links = append(links, peerLink{gateway: g, presence: presence})
+		}
+	}
+	if len(links) == 0 {
+		v.links.Delete(peerID)
+	} else {
+		v.links.Store(peerID, links)
+	}
+}
