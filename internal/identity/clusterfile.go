@@ -1,0 +1,64 @@
+package identity
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+)
+
+// ClusterFileVersion is the version of the cluster file format.
+const ClusterFileVersion = 1
+
+// ClusterFile is the secret that every server and operator of a cluster holds.
+type ClusterFile struct {
+	Version              int       `json:"version"`
+	Key                  crypt.Key `json:"key"`
+	CoordinatorAddresses []string  `json:"coordinator_addresses"`
+	// Initialized is true once the coordinators have been bootstrapped.
+	Initialized bool `json:"initialized"`
+}
+
+// LoadClusterFile reads and validates a cluster file. The error of a missing file matches fs.ErrNotExist.
+func LoadClusterFile(path string) (*ClusterFile, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	var file ClusterFile
+	if err := json.Unmarshal([]byte(decodeEditorText(string(data))), &file); err != nil {
+		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
+	}
+	if err := file.validate(path); err != nil {
+		return nil, err
+	}
+	return &file, nil
+}
+
+// Save writes the file atomically with mode 0600. A Version of 0 is written as ClusterFileVersion.
+func (f *ClusterFile) Save(path string) error {
+	file := *f
+	if file.Version == 0 {
+		file.Version = ClusterFileVersion
+	}
+	if err := file.validate(path); err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode cluster file %s: %w", path, err)
+	}
+	return fsutil.WriteFileAtomic(path, append(data, '\n'), 0o600)
+}
+
+func (f *ClusterFile) validate(path string) error {
+	if f.Version != ClusterFileVersion {
+		return fmt.Errorf("cluster file %s has version %d; expected %d", path, f.Version, ClusterFileVersion)
+	}
+	if f.Key == (crypt.Key{}) {
+		return fmt.Errorf("cluster file %s has no key", path)
+	}
+	return nil
+}

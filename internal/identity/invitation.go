@@ -1,0 +1,168 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"time"
+	"unicode"
+)
+
+// An invitation is its prefix and the unpadded URL-safe base64 of: ID (8 bytes), expiry in Unix milliseconds or 0 (8),
+// CA public key (32), the peer name and then each gateway address (each a varint length and its bytes), MAC (16),
+// and CRC-32 (4). The checksum lets a peer, which cannot verify the MAC, detect a copying error.
+const (
+	invitationFamily = "holdfast"
+	invitationPrefix = invitationFamily + "1_"
+
+	invitationFixedSize    = 8 + 8 + ed25519.PublicKeySize
+	invitationMACSize      = 16
+	maxInvitationTextBytes = 64 << 10
+)
+
+// The errors that ParseInvitation and VerifyInvitation wrap.
+var (
+	ErrMalformedInvitation = errors.New("malformed invitation")
+	ErrForeignInvitation   = errors.New("invitation was not issued by this cluster")
+	ErrExpiredInvitation   = errors.New("invitation expired")
+
+	errDamagedInvitation = fmt.Errorf("%w: it is truncated or mistyped; copy the whole text again", ErrMalformedInvitation)
+)
+
+// InvitationOptions describe a new invitation.
+type InvitationOptions struct {
+	GatewayAddresses []string
+	// PeerName makes the invitation personal: every peer that enrols with it gets the same ID.
+	PeerName string
+	// Lifetime is the time during which peers may enrol; 0 is unlimited.
+	Lifetime time.Duration
+}
+
+// Invitation is the content of an invitation's text.
+type Invitation struct {
+	ID               uint64
+	GatewayAddresses []string
+	PeerName         string
+	CAPublicKey      ed25519.PublicKey
+	// ExpiresAt is zero when the invitation does not expire.
+	ExpiresAt time.Time
+}
+
+// NewInvitation returns an invitation's text, which is a secret, and its random ID, which is never 0.
+func (a *Authority) NewInvitation(options InvitationOptions) (text string, id uint64) {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // rand.Read never returns an error.
+	id = max(binary.BigEndian.Uint64(random[:]), 1)
+	var expiry int64
+	if options.Lifetime != 0 {
+		expiry = a.now().Add(options.Lifetime).UnixMilli()
+	}
+	body := binary.BigEndian.AppendUint64(nil, id)
+	body = binary.BigEndian.AppendUint64(body, uint64(expiry))
+	body = append(body, a.publicKey...)
+	for _, field := range append([]string{options.PeerName}, options.GatewayAddresses...) {
+		body = append(binary.AppendUvarint(body, uint64(len(field))), field...)
+	}
+	return encodeInvitation(append(body, a.computeInvitationMAC(body)...)), id
+}
+
+// ParseInvitation decodes an invitation without checking its authenticity or expiry.
+// It ignores byte order marks and whitespace, including line breaks within the text.
+func ParseInvitation(text string) (Invitation, error) {
+	body, _, err := decodeInvitation(text)
+	if err != nil {
+		return Invitation{}, err
+	}
+	return parseInvitationBody(body)
+}
+
+// VerifyInvitation decodes an invitation that this cluster issued and that has not expired.
+func (a *Authority) VerifyInvitation(text string) (Invitation, error) {
+	body, mac, err := decodeInvitation(text)
+	if err != nil {
+		return Invitation{}, err
+	}
+	if !hmac.Equal(mac, a.computeInvitationMAC(body)) {
+		return Invitation{}, fmt.Errorf("%w; ask the operator for a new one", ErrForeignInvitation)
+	}
+	invitation, err := parseInvitationBody(body)
+	if err == nil && !invitation.ExpiresAt.IsZero() && a.now().After(invitation.ExpiresAt) {
+		return Invitation{}, fmt.Errorf("%w at %s; ask the operator for a new one",
+			ErrExpiredInvitation, invitation.ExpiresAt.Format(time.RFC3339))
+	}
+	return invitation, err
+}
+
+func (a *Authority) computeInvitationMAC(body []byte) []byte {
+	mac := a.key.Derive("invitation v1", body)
+	return mac[:invitationMACSize]
+}
+
+func encodeInvitation(signed []byte) string {
+	data := binary.BigEndian.AppendUint32(signed, crc32.ChecksumIEEE(signed))
+	return invitationPrefix + base64.RawURLEncoding.EncodeToString(data)
+}
+
+func decodeInvitation(text string) (body, mac []byte, err error) {
+	if len(text) > maxInvitationTextBytes {
+		return nil, nil, fmt.Errorf("%w: it has %d bytes; the limit is %d", ErrMalformedInvitation, len(text), maxInvitationTextBytes)
+	}
+	text = strings.Join(strings.FieldsFunc(decodeEditorText(text), isIgnoredRune), "")
+	encoded, hasPrefix := strings.CutPrefix(text, invitationPrefix)
+	if !hasPrefix {
+		if version, ok := strings.CutPrefix(text, invitationFamily); ok && len(version) > 1 && version[1] == '_' {
+			return nil, nil, fmt.Errorf("%w: version %q is not supported; upgrade holdfast", ErrMalformedInvitation, version[:1])
+		}
+		return nil, nil, fmt.Errorf("%w: expected text that starts with %q", ErrMalformedInvitation, invitationPrefix)
+	}
+	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
+	if err != nil || len(data) <= invitationFixedSize+invitationMACSize+crc32.Size {
+		return nil, nil, errDamagedInvitation
+	}
+	checksumOffset := len(data) - crc32.Size
+	if crc32.ChecksumIEEE(data[:checksumOffset]) != binary.BigEndian.Uint32(data[checksumOffset:]) {
+		return nil, nil, errDamagedInvitation
+	}
+	macOffset := checksumOffset - invitationMACSize
+	return data[:macOffset], data[macOffset:checksumOffset], nil
+}
+
+// parseInvitationBody requires more than invitationFixedSize bytes.
+func parseInvitationBody(body []byte) (Invitation, error) {
+	var fields []string
+	for rest := body[invitationFixedSize:]; len(rest) > 0; {
+		length, prefixSize := binary.Uvarint(rest)
+		if prefixSize <= 0 || length > uint64(len(rest)-prefixSize) {
+			return Invitation{}, errDamagedInvitation
+		}
+		rest = rest[prefixSize:]
+		fields, rest = append(fields, string(rest[:length])), rest[length:]
+	}
+	invitation := Invitation{
+		ID:               binary.BigEndian.Uint64(body),
+		CAPublicKey:      body[16:invitationFixedSize:invitationFixedSize],
+		PeerName:         fields[0],
+		GatewayAddresses: fields[1:],
+	}
+	if expiry := int64(binary.BigEndian.Uint64(body[8:])); expiry != 0 {
+		invitation.ExpiresAt = time.UnixMilli(expiry).UTC()
+	}
+	return invitation, nil
+}
+
+// isIgnoredRune matches whitespace and invisible format characters, which mail and chat programs insert.
+func isIgnoredRune(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
+
+// decodeEditorText removes a byte order mark. It also converts ASCII text from UTF-16, which Windows PowerShell writes.
+func decodeEditorText(text string) string {
+	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
+		return strings.ReplaceAll(text[2:], "\x00", "")
+	}
+	return strings.TrimPrefix(text, "\ufeff")
+}

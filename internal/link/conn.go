@@ -1,0 +1,299 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	defaultMaxConcurrentRequests = 8192
+	defaultMaxRequestBytes       = 1 << 30
+	// maxOutgoingCalls bounds a connection's calls in progress; more fail with CodeOverloaded.
+	maxOutgoingCalls = 1 << 16
+	// maxControlBytes bounds the control frames that wait for a remote side that does not read.
+	maxControlBytes = 1 << 20
+
+	// The keepalive counts timer ticks instead of comparing times, so that a process that was itself suspended
+	// reads what arrived in the meantime before it closes anything.
+	silentTicksBeforePing  = 2
+	silentTicksBeforeClose = 6
+)
+
+// Options configure one side of a connection. The zero value makes calls and serves none.
+type Options struct {
+	// Handler executes incoming requests, each in its own goroutine.
+	Handler Caller
+	// MaxMessageSize lowers the size limit of incoming messages. A larger one fails its call with CodeInvalid.
+	MaxMessageSize int
+	// MaxConcurrentRequests bounds the incoming requests whose response is not yet sent; the default is 8192. More
+	// fail with CodeOverloaded, except that a method with no request in progress may use one of eight reserved
+	// slots, so that a backlog of reads does not exclude a heartbeat.
+	MaxConcurrentRequests int
+	// MaxRequestBytes bounds the total size of those requests; the default is 1 GiB.
+	MaxRequestBytes int
+	// IdleTimeout closes the connection when nothing is received for this long in spite of pings; 0 disables both.
+	IdleTimeout time.Duration
+	// Uplink limits the rate of sending; nil is unlimited.
+	Uplink *Uplink
+	// OnOpen, if set, is called before the first frame is read. It must not block.
+	OnOpen func(*Conn)
+}
+
+// Conn is a connection on which both sides make calls.
+type Conn struct {
+	stream    net.Conn // The plaintext side of transport.
+	transport *transport
+	options   Options
+	// handlerContext carries the connection for GetConn. Handlers are cancelled through incoming.
+	handlerContext context.Context
+	done           chan struct{}
+	// tasks counts the writer and the handlers. It is incremented under mu, while err is nil.
+	tasks sync.WaitGroup
+
+	mu         sync.Mutex
+	err        error
+	queue      sendQueue
+	outgoing   map[uint32]*outgoingCall
+	lastCallID uint32
+	incoming   map[uint32]*incomingCall
+	admission  admission
+
+	isWriting bool
+	batchSize int
+	share     uplinkShare
+
+	keepalive       *time.Timer
+	silentTicks     int
+	lastTickReceive int64
+}
+
+type outgoingCall struct {
+	request message
+	results chan callResult
+}
+
+var outgoingCallPool = sync.Pool{New: func() any { return &outgoingCall{results: make(chan callResult, 1)} }}
+
+type connKey struct{}
+
+// GetConn returns the connection of the request that a handler's context belongs to; nil for an in-process call.
+func GetConn(ctx context.Context) *Conn {
+	conn, _ := ctx.Value(connKey{}).(*Conn)
+	return conn
+}
+
+// newConn returns a connection whose owner must call run.
+func newConn(stream net.Conn, transport *transport, options Options) *Conn {
+	options.MaxMessageSize = min(cmp.Or(options.MaxMessageSize, MaxMessageSize), MaxMessageSize)
+	options.MaxConcurrentRequests = cmp.Or(options.MaxConcurrentRequests, defaultMaxConcurrentRequests)
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, defaultMaxRequestBytes)
+	c := &Conn{
+		stream:    stream,
+		transport: transport,
+		options:   options,
+		done:      make(chan struct{}),
+		queue:     sendQueue{uplink: options.Uplink},
+		outgoing:  make(map[uint32]*outgoingCall),
+		incoming:  make(map[uint32]*incomingCall),
+		admission: admission{countByMethod: make(map[uint16]int)},
+		batchSize: initialBatchSize,
+	}
+	c.handlerContext = context.WithValue(context.Background(), connKey{}, c)
+	if options.Uplink.isLimited() {
+		c.share.wake = make(chan struct{}, 1)
+	}
+	if options.IdleTimeout > 0 {
+		c.mu.Lock()
+		c.keepalive = time.AfterFunc(options.IdleTimeout/silentTicksBeforeClose, c.checkKeepalive)
+		c.mu.Unlock()
+	}
+	if options.OnOpen != nil {
+		options.OnOpen(c)
+	}
+	return c
+}
+
+// run reads frames until the connection closes, then waits for the writer and the handlers.
+func (c *Conn) run() {
+	reader := frameReader{conn: c}
+	var err error
+	for err == nil {
+		err = reader.readFrame()
+	}
+	c.fail(err)
+	c.tasks.Wait()
+}
+
+// Call implements Caller.
+func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
+	if ctx.Err() != nil {
+		return Response{}, newContextError(ctx)
+	}
+	if err := checkMessageSize("request", len(request.Header)+len(request.Payload), MaxMessageSize); err != nil {
+		return Response{}, err
+	}
+	call := outgoingCallPool.Get().(*outgoingCall)
+	defer outgoingCallPool.Put(call)
+	call.request = message{
+		kind:     frameRequest,
+		envelope: envelope{method: request.Method, target: request.Target, isBackground: request.Background},
+	}
+	if err := c.startCall(call, request); err != nil {
+		return Response{}, err
+	}
+	var result callResult
+	select {
+	case result = <-call.results:
+	case <-ctx.Done():
+		c.abandonCall(call.request.callID, newContextError(ctx))
+		result = <-call.results
+	}
+	return result.response, result.err
+}
+
+func (c *Conn) startCall(call *outgoingCall, request Request) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	if len(c.outgoing) >= maxOutgoingCalls {
+		return Errorf(CodeOverloaded, "connection to %v already has %d calls in progress", c.RemoteAddr(), maxOutgoingCalls)
+	}
+	c.lastCallID++
+	for c.outgoing[c.lastCallID] != nil {
+		c.lastCallID++
+	}
+	call.request.callID = c.lastCallID
+	call.request.setBody(request.Header, request.Payload)
+	c.outgoing[c.lastCallID] = call
+	c.queue.push(&call.request)
+	c.startWriterLocked()
+	return nil
+}
+
+// abandonCall fails a call that has no result yet, and tells the remote side if it has received the request.
+func (c *Conn) abandonCall(callID uint32, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call := c.outgoing[callID]; call != nil && !call.request.isQueued {
+		c.queue.control = appendFrameHeader(c.queue.control, frameCancel, 0, cancelBodySize)
+		c.queue.control = binary.BigEndian.AppendUint32(c.queue.control, callID)
+	}
+	c.finishCallLocked(callID, callResult{err: err})
+}
+
+// finishCallLocked delivers a call's only result. The caller's goroutine may reuse the call at once.
+func (c *Conn) finishCallLocked(callID uint32, result callResult) {
+	call := c.outgoing[callID]
+	if call == nil {
+		return
+	}
+	delete(c.outgoing, callID)
+	if call.request.isQueued {
+		c.queue.remove(&call.request)
+	}
+	call.results <- result
+	if len(c.queue.control) > 0 {
+		c.startWriterLocked()
+	}
+}
+
+func (c *Conn) checkKeepalive() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return
+	}
+	c.silentTicks++
+	if lastReceive := c.transport.lastReceive.Load(); lastReceive != c.lastTickReceive {
+		c.lastTickReceive, c.silentTicks = lastReceive, 0
+	}
+	if c.silentTicks >= silentTicksBeforeClose {
+		c.failLocked(idleError(c.options.IdleTimeout))
+		return
+	}
+	if c.silentTicks >= silentTicksBeforePing {
+		c.sendEmptyFrameLocked(framePing)
+	}
+	c.keepalive.Reset(c.options.IdleTimeout / silentTicksBeforeClose)
+}
+
+type idleError time.Duration
+
+func (e idleError) Error() string { return "received nothing for " + time.Duration(e).String() }
+
+// sendEmptyFrameLocked queues a ping or a pong. Any waiting control frame replaces a pong, which bounds the answers
+// to a flood of pings.
+func (c *Conn) sendEmptyFrameLocked(kind frameType) {
+	if c.err == nil && (kind == framePing || len(c.queue.control) == 0) {
+		c.queue.control = appendFrameHeader(c.queue.control, kind, 0, 0)
+		c.startWriterLocked()
+	}
+}
+
+// Close closes the connection at once: calls in progress fail, handlers are cancelled and unsent responses are
+// dropped. It does not wait for handlers, so a handler may call it. The result is always nil.
+func (c *Conn) Close() error {
+	c.fail(net.ErrClosed)
+	return nil
+}
+
+func (c *Conn) fail(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failLocked(cause)
+}
+
+func (c *Conn) failLocked(cause error) {
+	if c.err != nil {
+		return
+	}
+	err := newTransportError("connection to %v closed: %w", c.RemoteAddr(), cause)
+	if refusal, ok := cause.(*refusalError); ok { //nolint:errorlint // The reader returns it unwrapped.
+		err.Code = refusal.code
+	}
+	c.err = err
+	close(c.done)
+	if c.keepalive != nil {
+		c.keepalive.Stop()
+	}
+	c.queue.clear()
+	for callID := range c.outgoing {
+		c.finishCallLocked(callID, callResult{err: err})
+	}
+	for _, call := range c.incoming {
+		c.cancelIncomingLocked(call)
+	}
+	// A TLS close alert could block on a paused remote side, and the framing already detects truncation.
+	_ = c.transport.Close()
+}
+
+// Done returns a channel that is closed when the connection closes.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err returns why the connection closed, or nil while it is open.
+func (c *Conn) Err() error {
+	select {
+	case <-c.done:
+		return c.err
+	default:
+		return nil
+	}
+}
+
+// RemoteAddr returns the address of the remote side.
+func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }
+
+// GetTLSState returns the result of the handshake.
+func (c *Conn) GetTLSState() tls.ConnectionState { return c.stream.(*tls.Conn).ConnectionState() }
+
+// GetIdleTime returns the time since the last byte was received.
+func (c *Conn) GetIdleTime() time.Duration {
+	return time.Duration(readClock() - c.transport.lastReceive.Load())
+}

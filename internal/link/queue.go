@@ -1,0 +1,171 @@
+package link
+
+const (
+	// backgroundShare is the number of foreground turns after which waiting background traffic gets one turn.
+	// Without it, a link that reads saturate would never carry a repair.
+	backgroundShare = 16
+	// minFrameData keeps the last frame of a batch from carrying only a few bytes.
+	minFrameData = 256
+)
+
+// message is a request or response that waits to be sent.
+type message struct {
+	envelope
+	kind            frameType
+	header, payload []byte
+	// incoming is the call that a response completes; nil in a request.
+	incoming *incomingCall
+
+	previous, next *message
+	sentSize       int
+	isQueued       bool
+}
+
+func (m *message) setBody(header, payload []byte) {
+	m.header, m.payload = header, payload
+	m.headerSize, m.payloadSize = uint32(len(header)), uint32(len(payload))
+}
+
+// appendFrame appends a frame with the message's next dataSize bytes.
+func (m *message) appendFrame(dst []byte, dataSize int) []byte {
+	if m.sentSize == 0 {
+		dst = appendEnvelope(appendFrameHeader(dst, m.kind, m.getLane(), envelopeSize+dataSize), &m.envelope)
+	} else {
+		dst = appendFrameHeader(dst, frameData, m.getLane(), dataSize)
+	}
+	start, end, headerSize := m.sentSize, m.sentSize+dataSize, len(m.header)
+	m.sentSize = end
+	dst = append(dst, m.header[min(start, headerSize):min(end, headerSize)]...)
+	return append(dst, m.payload[max(start-headerSize, 0):max(end-headerSize, 0)]...)
+}
+
+// demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
+type demand struct{ urgent, foreground, background bool }
+
+func (d demand) hasBulk() bool { return d.foreground || d.background }
+
+// sendQueue schedules one connection's outgoing frames. The connection's mutex guards it.
+type sendQueue struct {
+	// control holds encoded frames. They precede all others, so an abort arrives before its lane's next message.
+	control []byte
+	lanes   [laneCount]struct{ head, tail *message }
+	// occupied has one bit for each lane that has a message.
+	occupied uint32
+	// lastForegroundLane and lastBackgroundLane are the round-robin cursors.
+	lastForegroundLane, lastBackgroundLane uint8
+	// foregroundTurns counts the foreground frames that were sent while background traffic waited.
+	foregroundTurns int
+	uplink          *Uplink
+}
+
+func (q *sendQueue) getDemand() demand {
+	const priorityMask = 1<<sizeClassCount - 1
+	return demand{
+		urgent:     len(q.control) > 0 || q.lanes[smallLane].head != nil,
+		foreground: q.occupied>>firstForegroundLane&priorityMask != 0,
+		background: q.occupied>>firstBackgroundLane&priorityMask != 0,
+	}
+}
+
+func (q *sendQueue) push(m *message) {
+	lane := &q.lanes[m.getLane()]
+	if lane.tail == nil {
+		lane.head = m
+	} else {
+		lane.tail.next = m
+	}
+	m.previous, m.isQueued, lane.tail = lane.tail, true, m
+	q.occupied |= 1 << m.getLane()
+	q.addQueuedBytes(m, m.getSize())
+}
+
+// remove unlinks a queued message, and aborts it if it is partly sent.
+func (q *sendQueue) remove(m *message) {
+	lane := &q.lanes[m.getLane()]
+	if m.previous == nil {
+		lane.head = m.next
+	} else {
+		m.previous.next = m.next
+	}
+	if m.next == nil {
+		lane.tail = m.previous
+	} else {
+		m.next.previous = m.previous
+	}
+	if lane.head == nil {
+		q.occupied &^= 1 << m.getLane()
+	}
+	if m.sentSize > 0 && m.sentSize < m.getSize() {
+		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
+	}
+	q.addQueuedBytes(m, m.sentSize-m.getSize())
+	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
+}
+
+func (q *sendQueue) clear() {
+	for index := range q.lanes {
+		for q.lanes[index].head != nil {
+			q.remove(q.lanes[index].head)
+		}
+	}
+	q.control = nil
+}
+
+func (q *sendQueue) addQueuedBytes(m *message, delta int) {
+	if q.uplink != nil && !m.isBackground {
+		q.uplink.queuedBytes.Add(int64(delta))
+	}
+}
+
+// fill appends frames to the empty batch until it has about budget bytes; it exceeds the budget by less than 1 KiB.
+// It calls onSent for each message that it finishes.
+func (q *sendQueue) fill(batch []byte, budget int, allowBulk bool, onSent func(*message)) []byte {
+	if len(q.control) > budget {
+		batch, q.control = append(batch, q.control[:budget]...), q.control[budget:]
+		return batch
+	}
+	batch, q.control = append(batch, q.control...), nil
+
+	smallBudget := budget
+	if allowBulk && q.getDemand().hasBulk() {
+		smallBudget /= 2
+	}
+	for len(batch) < smallBudget && q.lanes[smallLane].head != nil {
+		batch = q.appendFrame(batch, smallLane, maxSmallMessageSize, onSent)
+	}
+	for allowBulk && len(batch) < budget && q.getDemand().hasBulk() {
+		dataLimit := min(max(budget-len(batch)-frameHeaderSize, minFrameData), maxFrameData)
+		batch = q.appendFrame(batch, q.selectBulkLane(), dataLimit, onSent)
+	}
+	return batch
+}
+
+func (q *sendQueue) appendFrame(batch []byte, lane uint8, dataLimit int, onSent func(*message)) []byte {
+	m := q.lanes[lane].head
+	dataSize := min(m.getSize()-m.sentSize, dataLimit)
+	batch = m.appendFrame(batch, dataSize)
+	q.addQueuedBytes(m, -dataSize)
+	if m.sentSize == m.getSize() {
+		q.remove(m)
+		onSent(m)
+	}
+	return batch
+}
+
+// selectBulkLane returns the next occupied bulk lane. At least one must exist.
+func (q *sendQueue) selectBulkLane() uint8 {
+	waiting := q.getDemand()
+	firstLane, cursor := uint8(firstForegroundLane), &q.lastForegroundLane
+	if waiting.background {
+		q.foregroundTurns++
+		if !waiting.foreground || q.foregroundTurns > backgroundShare {
+			firstLane, cursor, q.foregroundTurns = firstBackgroundLane, &q.lastBackgroundLane, 0
+		}
+	}
+	for {
+		*cursor = (*cursor + 1) % sizeClassCount
+		if lane := firstLane + *cursor; q.lanes[lane].head != nil {
+			return lane
+		}
+	}
+}

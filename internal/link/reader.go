@@ -1,0 +1,173 @@
+package link
+
+import (
+	"encoding/binary"
+	"io"
+	"time"
+)
+
+// progressInterval is the longest silence of a side that is receiving a large message. The sender's pings may be
+// queued behind that message in the network, so the receiver sends pongs unasked.
+const progressInterval = 500 * time.Millisecond
+
+// partialMessage is a message that is being received.
+type partialMessage struct {
+	envelope
+	// incoming is set for an admitted request.
+	incoming *incomingCall
+	// data is nil when the bytes are discarded.
+	data         []byte
+	receivedSize int
+}
+
+// refusalError is the content of a refuse frame.
+type refusalError struct {
+	code   Code
+	reason string
+}
+
+func (e *refusalError) Error() string { return "refused by the server: " + e.reason }
+
+// frameReader decodes a connection's frames. It never waits for the writer or for a handler.
+type frameReader struct {
+	conn    *Conn
+	lanes   [laneCount]*partialMessage
+	scratch [envelopeSize]byte
+}
+
+func (r *frameReader) readFrame() error {
+	header, err := r.readScratch(frameHeaderSize)
+	if err != nil {
+		return err
+	}
+	kind, lane, length := frameType(header[0]), header[1], int(binary.BigEndian.Uint16(header[2:]))
+	if lane >= laneCount {
+		return newFrameError("lane is %d; expected at most %d", lane, laneCount-1)
+	}
+	switch partial := r.lanes[lane]; {
+	case (kind == frameRequest || kind == frameResponse) && length >= envelopeSize && partial == nil:
+		return r.readFirstFrame(kind, lane, length-envelopeSize)
+	case kind == frameData && partial != nil:
+		if readClock()-r.conn.transport.lastSend.Load() > int64(progressInterval) {
+			r.sendPong()
+		}
+		return r.readData(partial, length)
+	case kind == frameAbort && length == 0 && partial != nil:
+		r.lanes[lane] = nil
+		if partial.incoming != nil {
+			r.conn.cancelIncoming(partial.callID)
+		}
+	case kind == frameCancel && length == cancelBodySize:
+		body, err := r.readScratch(length)
+		if err != nil {
+			return err
+		}
+		r.conn.cancelIncoming(binary.BigEndian.Uint32(body))
+	case kind == framePing && length == 0:
+		r.sendPong()
+	case kind == framePong && length == 0:
+	case kind == frameRefuse && length > 0:
+		body := make([]byte, length)
+		if _, err := io.ReadFull(r.conn.stream, body); err != nil {
+			return err
+		}
+		return &refusalError{code: Code(body[0]), reason: truncateErrorText(string(body[1:]))}
+	default:
+		return newFrameError("unexpected type %d with length %d in lane %d", kind, length, lane)
+	}
+	return nil
+}
+
+func (r *frameReader) readScratch(length int) ([]byte, error) {
+	_, err := io.ReadFull(r.conn.stream, r.scratch[:length])
+	return r.scratch[:length], err
+}
+
+func (r *frameReader) sendPong() {
+	r.conn.mu.Lock()
+	defer r.conn.mu.Unlock()
+	r.conn.sendEmptyFrameLocked(framePong)
+}
+
+func (r *frameReader) readFirstFrame(kind frameType, lane uint8, dataSize int) error {
+	encoded, err := r.readScratch(envelopeSize)
+	if err != nil {
+		return err
+	}
+	var partial partialMessage
+	if partial.envelope, err = parseEnvelope(encoded); err != nil {
+		return err
+	}
+	size := partial.getSize()
+	if lane != partial.getLane() || lane == smallLane && dataSize != size {
+		return newFrameError("a %d-byte message cannot start with %d bytes in lane %d", size, dataSize, lane)
+	}
+	var isExpected bool
+	if kind == frameRequest {
+		if partial.incoming, err = r.conn.beginIncoming(partial.envelope); err != nil {
+			return err
+		}
+		isExpected = partial.incoming != nil
+	} else {
+		isExpected = r.conn.beginResponse(partial.callID, size)
+	}
+	if isExpected {
+		partial.data = make([]byte, size)
+	}
+	if dataSize < size {
+		r.lanes[lane] = new(partial)
+		return r.readData(r.lanes[lane], dataSize)
+	}
+	return r.readData(&partial, dataSize)
+}
+
+// beginResponse reports whether a call expects a response of the given size.
+func (c *Conn) beginResponse(callID uint32, size int) bool {
+	if err := checkMessageSize("response", size, c.options.MaxMessageSize); err != nil {
+		c.abandonCall(callID, err)
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outgoing[callID] != nil
+}
+
+func (r *frameReader) readData(partial *partialMessage, length int) (err error) {
+	if remaining := partial.getSize() - partial.receivedSize; length > remaining {
+		return newFrameError("%d data bytes exceed the %d that remain of the message", length, remaining)
+	}
+	if partial.data == nil {
+		_, err = io.CopyN(io.Discard, r.conn.stream, int64(length))
+	} else {
+		_, err = io.ReadFull(r.conn.stream, partial.data[partial.receivedSize:][:length])
+	}
+	if partial.receivedSize += length; err != nil || partial.receivedSize < partial.getSize() {
+		return err
+	}
+	r.lanes[partial.getLane()] = nil
+	if partial.data != nil {
+		r.deliver(partial)
+	}
+	return nil
+}
+
+func (r *frameReader) deliver(complete *partialMessage) {
+	var header, payload []byte
+	if complete.headerSize > 0 {
+		header = complete.data[:complete.headerSize:complete.headerSize]
+	}
+	if complete.payloadSize > 0 {
+		payload = complete.data[complete.headerSize:]
+	}
+	if complete.incoming != nil {
+		r.conn.startHandler(complete.incoming, header, payload)
+		return
+	}
+	result := callResult{response: Response{Header: header, Payload: payload}}
+	if complete.code != CodeOK {
+		result = callResult{err: decodeError(complete.code, header, payload)}
+	}
+	r.conn.mu.Lock()
+	defer r.conn.mu.Unlock()
+	r.conn.finishCallLocked(complete.callID, result)
+}

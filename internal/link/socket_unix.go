@@ -1,0 +1,82 @@
+//go:build linux || darwin
+
+package link
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentBytes limits the bytes that wait in the kernel, where an urgent frame cannot pass them.
+const maxUnsentBytes = 64 << 10
+
+// configureSocket sets socket options and returns the most efficient reader of the socket.
+func configureSocket(socket net.Conn) io.Reader {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return socket
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return socket
+	}
+	// The option only improves latency, so a kernel that lacks it is acceptable.
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+	reader := &socketReader{raw: raw}
+	reader.tryRead = reader.readAvailable
+	return reader
+}
+
+// socketReader is a buffered reader that holds a buffer only while it has unread bytes.
+type socketReader struct {
+	raw syscall.RawConn
+	// tryRead is readAvailable, stored to avoid an allocation for each read.
+	tryRead func(fd uintptr) bool
+	buffer  *[bufferSize]byte
+	unread  []byte
+	err     error
+}
+
+func (r *socketReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if err := r.raw.Read(r.tryRead); err != nil {
+			return 0, err
+		}
+		if r.err != nil {
+			return 0, r.err
+		}
+	}
+	n := copy(p, r.unread)
+	if r.unread = r.unread[n:]; len(r.unread) == 0 {
+		bufferPool.Put(r.buffer)
+		r.buffer, r.unread = nil, nil
+	}
+	return n, nil
+}
+
+// readAvailable returns false when the read would block.
+func (r *socketReader) readAvailable(fd uintptr) bool {
+	buffer := bufferPool.Get().(*[bufferSize]byte)
+	n, err := syscall.Read(int(fd), buffer[:])
+	for err == syscall.EINTR {
+		n, err = syscall.Read(int(fd), buffer[:])
+	}
+	if n > 0 {
+		r.buffer, r.unread = buffer, buffer[:n]
+		return true
+	}
+	bufferPool.Put(buffer)
+	if err == syscall.EAGAIN {
+		return false
+	}
+	if r.err = io.EOF; err != nil {
+		r.err = os.NewSyscallError("read", err)
+	}
+	return true
+}
