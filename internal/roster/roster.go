@@ -1,0 +1,275 @@
+// Package roster is a coordinator's table of peers: who they are, whether they are online, and the policy's model of them.
+//
+// A Roster starts from the root group's history and then follows the gateways directly, so it needs no root quorum.
+package roster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/changeset"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// scanInterval is the real time between scans for peers that expired, which no presence event reports.
+	scanInterval = 250 * time.Millisecond
+)
+
+// Peer is one row of the table.
+type Peer struct {
+	ID    uint64
+	Index policy.PeerIndex
+	Spec  *wire.PeerSpec
+	State policy.State
+	// Accepting reports that the peer has room for new volumes.
+	Accepting bool
+	// BootID and InventoryVersion change when the contents of the peer's disk may have.
+	BootID, InventoryVersion uint64
+}
+
+// IsOnline reports whether a gateway has the peer connected and serving.
+func (p *Peer) IsOnline() bool { return p.State == policy.StateOnline }
+
+// IsPresumedReachable reports whether the peer is online or cannot be observed.
+func (p *Peer) IsPresumedReachable() bool { return p.IsOnline() || p.State == policy.StateUnknown }
+
+// Source reports peers' presence. *presence.View implements it.
+type Source interface {
+	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
+	GetObservationVersion() uint64
+	ListOnlinePeers() []uint64
+}
+
+// Changes carries the latest row of each peer that changed.
+type Changes = changeset.Set[uint64, Peer]
+
+// Table is the roster's contents. It is valid only inside Roster.Read.
+type Table struct {
+	Population *policy.Population
+	// Peers is indexed by policy.PeerIndex.
+	Peers []Peer
+	// Now is the policy time.
+	Now     time.Duration
+	indexes map[uint64]policy.PeerIndex
+}
+
+// Find returns a peer's row. A peer that was never added is in an unknown state and has no index.
+func (t *Table) Find(peerID uint64) *Peer {
+	if index, ok := t.indexes[peerID]; ok {
+		return &t.Peers[index]
+	}
+	return &Peer{ID: peerID, Index: -1, State: policy.StateUnknown}
+}
+
+// Roster guards the table and keeps it current.
+type Roster struct {
+	source Source
+	clock  *clock
+
+	mutex       sync.RWMutex
+	table       Table
+	subscribers []*Changes
+}
+
+// Load builds a roster from the root group's records. getClock returns the directory's current clock.
+func Load(reader pebble.Reader, root catalog.RootState, getClock func() *wire.Clock, source Source) (*Roster, error) {
+	r := &Roster{source: source, table: Table{
+		Population: policy.NewPopulation(ConvertSettings(root.Directory.Settings)),
+		indexes:    map[uint64]policy.PeerIndex{},
+	}}
+	if err := catalog.ScanPeers(reader, func(peerID uint64, spec *wire.PeerSpec) { r.putPeer(peerID, spec) }); err != nil {
+		return nil, err
+	}
+	err := catalog.ScanHistory(reader, func(observation *wire.Observation) {
+		r.advance(time.Duration(observation.PolicyMs) * time.Millisecond)
+		r.observeAll(observation.UnknownPeerIds, policy.Unknown)
+		r.observeAll(observation.OfflinePeerIds, policy.Offline)
+		r.observeAll(observation.OnlinePeerIds, policy.Online)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Nobody observed the peers between the last observation and now.
+	r.advance(time.Duration(root.Meta.LastObservationMs) * time.Millisecond)
+	for index := range r.table.Peers {
+		r.table.Population.Observe(policy.PeerIndex(index), policy.Unknown, r.table.Now)
+	}
+	r.clock = newClock(getClock, r.table.Now)
+	r.advance(r.clock.getTime())
+	r.refreshAll()
+	return r, nil
+}
+
+// ConvertSettings returns the policy's part of the cluster's settings.
+func ConvertSettings(settings *wire.Settings) policy.Settings {
+	return policy.Settings{
+		Target: int(settings.Target), Spare: int(settings.Spare), Floor: int(settings.Floor),
+		DepartureTimeout: settings.GetDepartureTimeout(), Name: settings.Policy,
+	}
+}
+
+// Run follows the source until ctx ends. changedPeers names the peers whose presence changed.
+func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, struct{}]) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var observationVersion uint64
+	var lastScan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-changedPeers.Ready():
+		}
+		r.mutex.Lock()
+		r.advance(r.clock.getTime())
+		if version := r.source.GetObservationVersion(); version != observationVersion {
+			observationVersion = version
+			r.refreshAll()
+		}
+		for peerID := range changedPeers.Take() {
+			r.refresh(peerID)
+		}
+		if time.Since(lastScan) >= scanInterval {
+			lastScan = time.Now()
+			for _, peer := range r.table.Peers {
+				if peer.State == policy.StateDeparted {
+					r.publish(peer)
+				}
+			}
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// Read calls visit with the table locked against changes. visit must not call the Roster.
+func (r *Roster) Read(visit func(*Table)) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	visit(&r.table)
+}
+
+// GetPeer returns a copy of a peer's row.
+func (r *Roster) GetPeer(peerID uint64) Peer {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return *r.table.Find(peerID)
+}
+
+// AddPeer makes sure that a peer has a row, and returns its index. A shard can name a peer that the history lacks.
+func (r *Roster) AddPeer(peerID uint64) policy.PeerIndex {
+	if index := r.GetPeer(peerID).Index; index >= 0 {
+		return index
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refresh(peerID)
+	return r.table.indexes[peerID]
+}
+
+// Subscribe returns a set that holds every row at first, and then each row that changes, until cancel is called.
+func (r *Roster) Subscribe() (changes *Changes, cancel func()) {
+	changes = changeset.New[uint64, Peer]()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range r.table.Peers {
+		changes.Put(peer.ID, peer)
+	}
+	r.subscribers = append(r.subscribers, changes)
+	return changes, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.subscribers = slices.DeleteFunc(r.subscribers, func(other *Changes) bool { return other == changes })
+	}
+}
+
+// ConvertToRealTime returns how long a span of policy time lasts at the clock's current scale, at most limit.
+func (r *Roster) ConvertToRealTime(span, limit time.Duration) time.Duration {
+	if scale := r.clock.getScale(); float64(span) < scale*float64(limit) {
+		return time.Duration(float64(span) / scale)
+	}
+	return limit
+}
+
+func (r *Roster) advance(now time.Duration) {
+	r.table.Now = max(r.table.Now, now)
+	r.table.Population.Advance(r.table.Now)
+}
+
+// putPeer adds a peer or, with a spec, updates its declaration. It returns the peer's row with that spec.
+func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
+	index, ok := r.table.indexes[peerID]
+	if !ok {
+		index = r.table.Population.AddPeer(convertSpec(spec))
+		r.table.indexes[peerID] = index
+		r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, Spec: spec, State: policy.StateUnknown})
+	}
+	peer := r.table.Peers[index]
+	if spec != nil && spec != peer.Spec && !proto.Equal(spec, peer.Spec) {
+		peer.Spec = spec
+		r.table.Population.UpdatePeer(index, convertSpec(spec))
+	}
+	return peer
+}
+
+func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {
+	return policy.PeerSpec{
+		TimeZoneMinutes: int(spec.GetTimeZoneMinutes()), HasTimeZone: spec != nil && spec.TimeZoneMinutes != nil,
+		Network: spec.GetNetwork(), CapacityBytes: spec.GetQuotaBytes(), UplinkBytesPerSecond: spec.GetUplinkBytesPerSecond(),
+	}
+}
+
+func (r *Roster) observeAll(peerIDs []uint64, observed policy.Presence) {
+	for _, peerID := range peerIDs {
+		r.table.Population.Observe(r.putPeer(peerID, nil).Index, observed, r.table.Now)
+	}
+}
+
+func (r *Roster) refreshAll() {
+	for _, peerID := range r.source.ListOnlinePeers() {
+		r.putPeer(peerID, nil)
+	}
+	for _, peer := range r.table.Peers {
+		r.refresh(peer.ID)
+	}
+}
+
+// refresh reads one peer's presence from the source.
+func (r *Roster) refresh(peerID uint64) {
+	state, report := r.source.GetPeer(peerID)
+	peer, observed := r.putPeer(peerID, report.GetSpec()), policy.Unknown
+	switch state {
+	case presence.Online:
+		observed = policy.Online
+		peer.Accepting, peer.BootID = report.GetHealth().GetAccepting(), report.GetBootId()
+		peer.InventoryVersion = report.GetHealth().GetInventoryVersion()
+		r.table.Population.SetAccepting(peer.Index, peer.Accepting)
+	case presence.Offline:
+		observed = policy.Offline
+	case presence.Unknown:
+	}
+	r.table.Population.Observe(peer.Index, observed, r.table.Now)
+	r.publish(peer)
+}
+
+// publish stores a row with its current state, and passes it to the subscribers if it changed.
+func (r *Roster) publish(peer Peer) {
+	peer.State = r.table.Population.Classify(peer.Index)
+	if peer == r.table.Peers[peer.Index] {
+		return
+	}
+	r.table.Peers[peer.Index] = peer
+	for _, subscriber := range r.subscribers {
+		subscriber.Put(peer.ID, peer)
+	}
+}

@@ -1,0 +1,145 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// A batch is the unit of resumption, and the most that a cancelled transfer can overstate its bytes by.
+	maxBatchFiles   = 256
+	maxBatchBytes   = 4 << 20
+	maxRemovalFiles = 4096
+	unlimitedBytes  = math.MaxInt64
+	// maxBatchAttempts counts consecutive attempts that copy nothing.
+	maxBatchAttempts = 2
+	// minTransferRate, in bytes per second, sets the timeout of a batch. Gateways detect stalled peers much sooner.
+	minTransferRate = 8 << 10
+	recordTimeout   = 5 * time.Second
+)
+
+// copyJob copies files from sources to a destination through a gateway, or without a destination verifies them.
+type copyJob struct {
+	volumeID      uint64
+	files         seqset.Set
+	sourcePeerIDs []uint64
+	destination   catalog.Holder
+
+	// copied and transferredBytes are the progress so far.
+	copied           seqset.Set
+	transferredBytes int64
+}
+
+// readManifest returns the entries of the lowest generations of a set, at least one and within the limits.
+func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles int, maxBytes int64) ([]*wire.FileEntry, seqset.Set, error) {
+	var files []*wire.FileEntry
+	var included []uint64
+	err := l.Group.View(func(reader pebble.Reader) error {
+		for generation := range generations.All() {
+			file, err := catalog.ReadManifestEntry(reader, volumeID, generation)
+			if err != nil {
+				return err
+			}
+			if maxBytes -= file.SealedSize; len(files) > 0 && (len(files) == maxFiles || maxBytes < 0) {
+				break
+			}
+			files, included = append(files, file), append(included, generation)
+		}
+		return nil
+	})
+	return files, seqset.Of(included...), err
+}
+
+// runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped, and a file that cannot be copied
+// does not keep the others from being copied.
+func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
+	var skipped seqset.Set
+	for attempt := 1; ; attempt++ {
+		remaining := job.files.Subtract(job.copied).Subtract(skipped).Intersect(l.Shard.GetVolume(job.volumeID).Live)
+		if remaining.IsEmpty() {
+			return firstFailure
+		}
+		files, batch, err := l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
+		if err != nil {
+			return err
+		}
+		copiedBefore := job.copied
+		err = l.copyBatch(ctx, job, files)
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil || job.copied != copiedBefore:
+			attempt = 0
+		case attempt >= maxBatchAttempts:
+			// One batch that fails may be damaged files. A second suggests that a peer is the cause.
+			if firstFailure != nil {
+				return firstFailure
+			}
+			firstFailure, skipped, attempt = err, batch, 0
+		}
+	}
+}
+
+func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.FileEntry) error {
+	var batchBytes int64
+	for _, file := range files {
+		batchBytes += file.SealedSize
+	}
+	var gateway link.Caller
+	var err error
+	for _, peerID := range job.sourcePeerIDs {
+		if gateway, err = l.Network.RouteToGateway(peerID); err == nil {
+			break
+		}
+	}
+	if gateway == nil {
+		return fmt.Errorf("none of the %d sources of volume %016x is online", len(job.sourcePeerIDs), job.volumeID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout+time.Duration(batchBytes/minTransferRate)*time.Second)
+	defer cancel()
+	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
+		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
+		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged,
+	})
+	if err != nil {
+		job.transferredBytes += batchBytes
+		return fmt.Errorf("copy files of volume %016x: %w", job.volumeID, err)
+	}
+	job.transferredBytes += response.TransferredBytes
+	copied, err := seqset.Parse(response.Generations)
+	if err != nil {
+		return err
+	}
+	job.copied = job.copied.Union(copied)
+	if copied.Count() < int64(len(files)) {
+		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
+	}
+	return nil
+}
+
+// recordTransfer commits what a transfer did, even if the transfer was cancelled. If the command is lost, the peer's
+// next inventory restores the copies; the byte counts are statistics.
+func (l *Leader) recordTransfer(ctx context.Context, command *catalogpb.UpdateCopies) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+	defer cancel()
+	if err := l.updateCopies(ctx, command); err != nil {
+		l.Logger.Debug("transfer was not recorded", "error", err)
+	}
+}
+
+// describeProgress returns the update that records the files that a job has copied.
+func (j *copyJob) describeProgress() *catalogpb.CopyUpdate {
+	return &catalogpb.CopyUpdate{
+		VolumeId: j.volumeID, PeerId: j.destination.PeerID, Placement: j.destination.Placement, Stored: []byte(j.copied),
+	}
+}

@@ -1,0 +1,164 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// inventoryInterval is the mean real time between inventories of a peer that stays online.
+	inventoryInterval    = time.Hour
+	maxUpdatesPerCommand = 256
+)
+
+// peerState is what maintenance knows about a peer.
+type peerState struct {
+	roster.Peer
+	volumes   []*volumeState
+	inventory taskSlot
+	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
+	isInventoried bool
+	nextInventory time.Time
+}
+
+// getPeer returns a peer's state, and adds the peer to the roster if necessary.
+func (m *maintenance) getPeer(peerID uint64) *peerState {
+	if m.peers[peerID] == nil {
+		m.Roster.AddPeer(peerID)
+		m.putPeer(m.Roster.GetPeer(peerID))
+	}
+	return m.peers[peerID]
+}
+
+func (m *maintenance) putPeer(peer roster.Peer) {
+	state := m.peers[peer.ID]
+	if state == nil {
+		state = &peerState{}
+		m.peers[peer.ID] = state
+	}
+	previous := state.Peer
+	state.Peer = peer
+	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID || previous.InventoryVersion != peer.InventoryVersion {
+		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
+		m.queueInventory(state)
+		m.markVolumesDirty(state)
+	}
+}
+
+func (m *maintenance) markVolumesDirty(peer *peerState) {
+	for _, volume := range peer.volumes {
+		m.dirty[volume] = struct{}{}
+	}
+}
+
+func (m *maintenance) queueInventory(peer *peerState) {
+	peer.isInventoried = false
+	if peer.IsOnline() {
+		m.inventoryQueue[peer] = struct{}{}
+	} else {
+		delete(m.inventoryQueue, peer)
+	}
+}
+
+func (m *maintenance) queuePeriodicInventories() {
+	now := time.Now()
+	for _, peer := range m.peers {
+		if peer.isInventoried && now.After(peer.nextInventory) {
+			m.queueInventory(peer)
+		}
+	}
+}
+
+func (m *maintenance) startInventories(ctx context.Context) {
+	for peer := range m.inventoryQueue {
+		if m.taskCounts[taskInventory] >= taskLimits[taskInventory] {
+			return
+		}
+		if !peer.inventory.isReady() {
+			continue
+		}
+		delete(m.inventoryQueue, peer)
+		peerID, volumeIDs := peer.ID, make([]uint64, len(peer.volumes))
+		for index, state := range peer.volumes {
+			volumeIDs[index] = state.volume.ID
+		}
+		task := func(ctx context.Context) error { return m.takeInventory(ctx, peerID, volumeIDs) }
+		m.startTask(ctx, taskInventory, &peer.inventory, task, func(err error) {
+			if _, isQueued := m.inventoryQueue[peer]; err != nil || isQueued || !peer.IsOnline() {
+				m.queueInventory(peer)
+				return
+			}
+			peer.isInventoried = true
+			peer.nextInventory = time.Now().Add(inventoryInterval/2 + rand.N(inventoryInterval))
+			m.markVolumesDirty(peer)
+		})
+	}
+}
+
+// takeInventory compares a peer's disk with the catalog, and records the differences. It removes nothing.
+func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []uint64) error {
+	// Only a copy that was on record before the peer answered can be called lost.
+	volumes := make(map[uint64]*catalog.Volume, len(volumeIDs))
+	for _, volumeID := range volumeIDs {
+		volumes[volumeID] = l.Shard.GetVolume(volumeID)
+	}
+	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	response, err := wire.Inventory.Call(orderContext, l.Network.Route(peerID), &wire.InventoryRequest{Shard: l.Shard.GetMeta().Shard})
+	if err != nil {
+		return fmt.Errorf("inventory of peer %016x: %w", peerID, err)
+	}
+	listed := make(map[uint64]seqset.Set, len(response.Volumes))
+	for _, inventory := range response.Volumes {
+		if listed[inventory.VolumeId], err = seqset.Parse(inventory.Generations); err != nil {
+			return fmt.Errorf("inventory of peer %016x, volume %016x: %w", peerID, inventory.VolumeId, err)
+		}
+		if _, isKnown := volumes[inventory.VolumeId]; !isKnown {
+			// A volume that is newer than the index of volumes by peer has no lost copies to look for.
+			if volume := l.Shard.GetVolume(inventory.VolumeId); volume != nil && volume.FindPeer(peerID) == nil {
+				volumes[volume.ID] = volume
+			}
+		}
+	}
+	var updates []*catalogpb.CopyUpdate
+	for _, volume := range volumes {
+		if update := compareInventory(volume, peerID, listed[volume.ID]); update != nil {
+			updates = append(updates, update)
+		}
+	}
+	for batch := range slices.Chunk(updates, maxUpdatesPerCommand) {
+		if err := l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareInventory returns the update that makes the catalog agree with what a peer listed, or nil.
+// Generations that the catalog has never issued are left alone.
+func compareInventory(volume *catalog.Volume, peerID uint64, listed seqset.Set) *catalogpb.CopyUpdate {
+	update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID}
+	unexpected := listed.Intersect(volume.Live.Union(volume.ListDead()))
+	if holder := volume.FindPeer(peerID); holder != nil {
+		if !holder.HasCopies() {
+			return nil
+		}
+		expected := volume.ListCopies(holder)
+		unexpected = unexpected.Subtract(expected).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
+		update.Placement, update.Lost = holder.Placement, []byte(expected.Subtract(listed))
+	}
+	update.Listed = []byte(unexpected)
+	if len(update.Listed)+len(update.Lost) == 0 {
+		return nil
+	}
+	return update
+}

@@ -1,0 +1,159 @@
+// Package shardleader is what a shard's leader does beyond replicating the catalog: it admits uploads, grants cache
+// leases, and keeps the peers' disks and the catalog in agreement.
+//
+// A Leader holds only soft state, which the next leader rebuilds from the catalog. Every order to a peer follows a
+// committed command that permits it, so an order from a deposed leader is at worst late, and the peer fences it.
+//
+// Request handlers run concurrently. One goroutine owns the maintenance state and starts a task for each piece of
+// I/O. The lock order is Leader.mutex, then the roster, then the shard.
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Group is the shard's Raft group. *consensus.Group implements it.
+type Group interface {
+	Propose(ctx context.Context, command []byte) (any, error)
+	ConfirmLeadership(ctx context.Context) error
+	View(visit func(pebble.Reader) error) error
+}
+
+// Network reaches peers and gateways.
+type Network interface {
+	// Route returns a caller for a peer.
+	Route(peerID uint64) link.Caller
+	// RouteToGateway returns a caller for a gateway that is linked to a peer.
+	RouteToGateway(peerID uint64) (link.Caller, error)
+	// ConfirmAbsence fails if a gateway has seen a peer within the given real time.
+	ConfirmAbsence(ctx context.Context, peerID uint64, absence time.Duration) error
+}
+
+// Config is what a Leader depends on.
+type Config struct {
+	Group    Group
+	Shard    *catalog.Shard
+	Roster   *roster.Roster
+	Network  Network
+	Settings *wire.Settings
+	Logger   *slog.Logger
+}
+
+// Leader serves one shard for one term.
+type Leader struct {
+	Config
+	leases *leaseTable
+	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
+	growSemaphore chan struct{}
+	maintenance   *maintenance
+	status        atomic.Pointer[wire.ShardStatus]
+
+	mutex   sync.Mutex
+	planner *policy.Planner
+	// uploads maps each generation that is being uploaded to the time of its last renewal.
+	uploads           map[uploadKey]time.Time
+	openVolumes       []*openVolume
+	nextVolumeCounter uint64
+}
+
+// New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
+func New(config Config) *Leader {
+	l := &Leader{
+		Config: config, leases: newLeaseTable(), growSemaphore: make(chan struct{}, 1),
+		uploads: map[uploadKey]time.Time{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
+	}
+	l.Roster.Read(func(table *roster.Table) {
+		l.planner = policy.NewPlanner(table.Population, rand.Uint64(), int(l.Settings.ShardCount))
+	})
+	l.maintenance = newMaintenance(l)
+	return l
+}
+
+// Run maintains the shard's volumes until ctx ends, and returns once its tasks have.
+func (l *Leader) Run(ctx context.Context) { l.maintenance.run(ctx) }
+
+// plan calls visit with exclusive use of the planner, the open volumes and the pending uploads.
+func (l *Leader) plan(visit func(*roster.Table)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.Roster.Read(visit)
+}
+
+// Propose commits a command to a catalog group. The error is the group's, or the command's rejection.
+func Propose(ctx context.Context, group Group, command proto.Message) (catalog.Result, error) {
+	data, err := proto.Marshal(command)
+	if err != nil {
+		return catalog.Result{}, fmt.Errorf("encode command: %w", err)
+	}
+	outcome, err := group.Propose(ctx, data)
+	if err != nil {
+		return catalog.Result{}, err
+	}
+	result, _ := outcome.(catalog.Result)
+	return result, result.Err
+}
+
+func (l *Leader) changeHolder(ctx context.Context, volume *catalog.Volume, placement uint32, change catalogpb.ChangeHolder_Change) error {
+	_, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ChangeHolder{
+		ChangeHolder: &catalogpb.ChangeHolder{VolumeId: volume.ID, Placement: placement, Change: change, ExpectedVersion: volume.Version},
+	}})
+	return err
+}
+
+func (l *Leader) updateCopies(ctx context.Context, command *catalogpb.UpdateCopies) error {
+	_, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_UpdateCopies{UpdateCopies: command}})
+	return err
+}
+
+func (l *Leader) updateHolder(ctx context.Context, update *catalogpb.CopyUpdate) error {
+	return l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}})
+}
+
+// addHolder reserves a slot for a peer and returns its placement number.
+func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder) (uint32, error) {
+	if err := l.freeSlot(ctx, l.Shard.GetVolume(command.VolumeId)); err != nil {
+		return 0, err
+	}
+	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
+	return result.Placement, err
+}
+
+// freeSlot makes sure that a volume has a free slot. Expiry is committed only here, when its slot is needed, so most
+// peers that return after the departure timeout still have their slots and nothing to reconcile.
+func (l *Leader) freeSlot(ctx context.Context, volume *catalog.Volume) error {
+	if volume.CountSlots() < l.Settings.GetCopyLimit() {
+		return nil
+	}
+	timeout := l.Settings.GetDepartureTimeout()
+	for _, holder := range volume.Holders {
+		if holder.State == catalog.HolderActive && l.Roster.GetPeer(holder.PeerID).State == policy.StateExpired &&
+			l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout)) == nil {
+			return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE)
+		}
+	}
+	return link.Errorf(link.CodeFull, "volume %016x is at the copy limit of %d", volume.ID, l.Settings.GetCopyLimit())
+}
+
+func (l *Leader) readFile(fileID []byte) (file *catalogpb.FileRecord, err error) {
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		file, err = catalog.ReadFile(reader, fileID)
+		return err
+	})
+	return file, err
+}

@@ -1,0 +1,154 @@
+package shardleader
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// leaseDuration outlasts a renewal interval plus an election, so that a failover leaves the caches in use.
+	leaseDuration = 4 * time.Second
+	// leaseWait is how long the leader assumes that a lease lasts; the margin covers clock rates that differ.
+	leaseWait          = leaseDuration + leaseDuration/10
+	leaseRenewInterval = time.Second
+	// maxListedDeletes is the most deletes in one response; a gateway that is further behind drops its cache.
+	maxListedDeletes = 16384
+)
+
+type lease struct {
+	expiry time.Time
+	// deleteCount is the number of the shard's deletes that the gateway has confirmed.
+	deleteCount uint64
+}
+
+// leaseTable records which gateways may be serving this shard's files from their caches.
+type leaseTable struct {
+	// inheritedExpiry is when the leases of earlier leaders have all ended.
+	inheritedExpiry time.Time
+
+	mutex  sync.Mutex
+	leases map[uint64]lease
+	// confirmed and deleted are closed and replaced at each confirmation and each delete.
+	confirmed, deleted chan struct{}
+}
+
+func newLeaseTable() *leaseTable {
+	return &leaseTable{
+		inheritedExpiry: time.Now().Add(leaseWait), leases: map[uint64]lease{},
+		confirmed: make(chan struct{}), deleted: make(chan struct{}),
+	}
+}
+
+func broadcast(channel *chan struct{}) {
+	close(*channel)
+	*channel = make(chan struct{})
+}
+
+// confirm records a gateway's progress, and returns a channel that the next delete closes.
+func (t *leaseTable) confirm(gatewayID, deleteCount uint64) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := t.leases[gatewayID]; deleteCount > current.deleteCount {
+		t.leases[gatewayID] = lease{current.expiry, deleteCount}
+		broadcast(&t.confirmed)
+	}
+	return t.deleted
+}
+
+func (t *leaseTable) renew(gatewayID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.leases[gatewayID] = lease{now.Add(leaseWait), t.leases[gatewayID].deleteCount}
+	maps.DeleteFunc(t.leases, func(_ uint64, other lease) bool { return now.After(other.expiry) })
+}
+
+// waitForGateways returns once no gateway can serve any of the first deleteCount deleted files from its cache.
+// A lease that is granted after this call comes with those deletes, so only the current expiry times matter.
+func (t *leaseTable) waitForGateways(ctx context.Context, deleteCount uint64) error {
+	t.mutex.Lock()
+	broadcast(&t.deleted)
+	leases := maps.Clone(t.leases)
+	t.mutex.Unlock()
+	for {
+		deadline := t.inheritedExpiry
+		t.mutex.Lock()
+		for gatewayID, earlier := range leases {
+			if t.leases[gatewayID].deleteCount < deleteCount && earlier.expiry.After(deadline) {
+				deadline = earlier.expiry
+			}
+		}
+		confirmed := t.confirmed
+		t.mutex.Unlock()
+		if !time.Now().Before(deadline) {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-confirmed:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
+
+// RemoveReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
+func (l *Leader) RemoveReference(ctx context.Context, fileID, reference []byte) (found bool, err error) {
+	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
+		RemoveReference: &catalogpb.RemoveReference{FileId: fileID, Reference: reference},
+	}})
+	return result.Changed, err
+}
+
+// DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
+func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	found, err := l.RemoveReference(ctx, request.FileId, request.Reference)
+	if err != nil {
+		return nil, err
+	}
+	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
+	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
+		err = l.leases.waitForGateways(ctx, deleteCount)
+	}
+	return &wire.DeleteFileResponse{Found: found}, err
+}
+
+// WatchDeletes passes deletes to a gateway and renews its lease.
+func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+	meta := l.Shard.GetMeta()
+	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
+	if isCursorValid {
+		deleted := l.leases.confirm(request.GatewayId, request.DeleteCount)
+		if !request.Immediate && request.DeleteCount == l.Shard.GetMeta().DeleteCount {
+			select {
+			case <-ctx.Done():
+			case <-deleted:
+			case <-time.After(leaseRenewInterval):
+			}
+		}
+	}
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	// The lease is recorded before the count is read, so each delete is in this response or waits for this lease.
+	l.leases.renew(request.GatewayId)
+	response := &wire.WatchDeletesResponse{
+		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
+	}
+	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
+		return response, nil
+	}
+	return response, l.Group.View(func(reader pebble.Reader) error {
+		fileIDs, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
+		response.FileIds, response.DropAll = fileIDs, !isComplete
+		return err
+	})
+}

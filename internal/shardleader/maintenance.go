@@ -1,0 +1,338 @@
+package shardleader
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/changeset"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	maintenanceInterval = 50 * time.Millisecond
+	// sweepInterval is the time between sweeps for stale uploads, due inventories and audits.
+	sweepInterval = time.Second
+	// assessBatchSize bounds how long maintenance keeps uploads waiting for the planner.
+	assessBatchSize = 256
+	// orderTimeout bounds one order to a peer.
+	orderTimeout    = 30 * time.Second
+	minRetryDelay   = 250 * time.Millisecond
+	maxRetryDoubles = 7
+)
+
+// taskKind is a class of tasks that share a concurrency limit.
+type taskKind int
+
+const (
+	taskCleanup taskKind = iota
+	taskCompletion
+	// The planner's budgets limit repair before this package's limit does.
+	taskRepair
+	taskInventory
+	taskAudit
+	taskAbort
+	taskKindCount
+)
+
+var (
+	taskLimits = [taskKindCount]int{taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskAbort: 1}
+	taskNames  = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "abort"}
+)
+
+// taskSlot lets one task run at a time, and delays the next one after failures.
+type taskSlot struct {
+	cancel       context.CancelFunc
+	failureCount int
+	retryTime    time.Time
+}
+
+func (s *taskSlot) isRunning() bool { return s.cancel != nil }
+func (s *taskSlot) isReady() bool   { return !s.isRunning() && !time.Now().Before(s.retryTime) }
+
+// volumeState is what maintenance knows about a volume.
+type volumeState struct {
+	volume *catalog.Volume
+	// assessed is the version that reachable and counted describe.
+	assessed           *catalog.Volume
+	reachable, counted coverage
+	// work is nil while the volume needs nothing, as nearly all volumes do.
+	work *volumeWork
+}
+
+// volumeWork is the state of a volume that has, or may need, a task.
+type volumeWork struct {
+	cleanup, transfer taskSlot
+	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
+	belowFloor      seqset.Set
+	belowFloorSince time.Duration
+	// repairing is the files that the running repair copies.
+	repairing seqset.Set
+	// owed is the generations that were owed to some holder at owedTime.
+	owed     seqset.Set
+	owedTime time.Time
+}
+
+type holderKey struct{ volumeID, peerID uint64 }
+
+// maintenance is owned by the goroutine that runs it. Tasks work on immutable volumes and report back through events.
+type maintenance struct {
+	*Leader
+	volumeChanges *changeset.Set[uint64, *catalog.Volume]
+	peerChanges   *roster.Changes
+	// suspects holds the holders that failed a read.
+	suspects      *changeset.Set[holderKey, wire.CopyReport_Kind]
+	stopWatching  func()
+	events        chan func()
+	stopped       chan struct{}
+	tasks         sync.WaitGroup
+	taskCounts    [taskKindCount]int
+	abortSlot     taskSlot
+	nextRepairRun time.Time
+
+	volumes map[uint64]*volumeState
+	// volumeList holds the same volumes, for random choice.
+	volumeList []*volumeState
+	peers      map[uint64]*peerState
+	// dirty holds the volumes to assess, and working those whose work is not nil.
+	dirty, working map[*volumeState]struct{}
+	inventoryQueue map[*peerState]struct{}
+	auditQueue     map[holderKey]struct{}
+	totals         totals
+}
+
+func newMaintenance(leader *Leader) *maintenance {
+	m := &maintenance{
+		Leader: leader, volumeChanges: changeset.New[uint64, *catalog.Volume](),
+		suspects: changeset.New[holderKey, wire.CopyReport_Kind](), events: make(chan func()), stopped: make(chan struct{}),
+		volumes: map[uint64]*volumeState{}, peers: map[uint64]*peerState{},
+		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{},
+		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{},
+	}
+	volumes, stopVolumes := m.Shard.WatchVolumes(func(volume *catalog.Volume) { m.volumeChanges.Put(volume.ID, volume) })
+	peerChanges, stopPeers := m.Roster.Subscribe()
+	m.peerChanges, m.stopWatching = peerChanges, func() { stopVolumes(); stopPeers() }
+	for _, volume := range volumes {
+		m.putVolume(volume)
+	}
+	m.applyChanges()
+	return m
+}
+
+func (m *maintenance) run(ctx context.Context) {
+	defer m.stopWatching()
+	defer m.tasks.Wait()
+	defer close(m.stopped)
+	ticker, sweepTicker := time.NewTicker(maintenanceInterval), time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	defer sweepTicker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case event := <-m.events:
+			event()
+			m.startInventories(ctx)
+		case <-ticker.C:
+			m.applyChanges()
+			m.startInventories(ctx)
+			m.startVolumeTasks(ctx)
+		case <-sweepTicker.C:
+			m.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
+			m.queuePeriodicInventories()
+			m.startAudits(ctx)
+		}
+	}
+}
+
+// synchronize returns once the status reflects the changes published so far.
+func (m *maintenance) synchronize(ctx context.Context) error {
+	done := make(chan struct{})
+	select {
+	case m.events <- func() { m.applyChanges(); close(done) }:
+		<-done
+		return nil
+	case <-m.stopped:
+		return link.Errorf(link.CodeNotLeader, "this replica stopped leading the shard")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
+// maintenance goroutine.
+func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
+	if !slot.isReady() || m.taskCounts[kind] >= taskLimits[kind] {
+		return false
+	}
+	taskContext, cancel := context.WithCancel(ctx)
+	slot.cancel = cancel
+	m.taskCounts[kind]++
+	m.tasks.Go(func() {
+		defer cancel()
+		err := task(taskContext)
+		hasFailed := err != nil && taskContext.Err() == nil
+		if hasFailed {
+			m.Logger.Debug("maintenance task failed", "task", taskNames[kind], "error", err)
+		}
+		event := func() {
+			slot.cancel = nil
+			m.taskCounts[kind]--
+			if hasFailed {
+				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
+				slot.failureCount++
+			} else {
+				slot.failureCount = 0
+			}
+			if finish != nil {
+				finish(err)
+			}
+		}
+		select {
+		case m.events <- event:
+		case <-m.stopped:
+		}
+	})
+	return true
+}
+
+// applyChanges takes in the changes to volumes and peers, and assesses the volumes that they affect.
+func (m *maintenance) applyChanges() {
+	for _, volume := range m.volumeChanges.Take() {
+		m.putVolume(volume)
+	}
+	for _, peer := range m.peerChanges.Take() {
+		m.putPeer(peer)
+	}
+	for key, kind := range m.suspects.Take() {
+		m.suspectHolder(key, kind)
+	}
+	for len(m.dirty) > 0 {
+		m.plan(func(*roster.Table) {
+			count := 0
+			for state := range m.dirty {
+				m.assessVolume(state)
+				delete(m.dirty, state)
+				if count++; count == assessBatchSize {
+					return
+				}
+			}
+		})
+	}
+	m.status.Store(m.totals.summarize(m.Settings.GetCopyLimit(), m.taskCounts[taskRepair]+m.taskCounts[taskCompletion]))
+}
+
+// putVolume records a new version of a volume, and updates the index of volumes by peer.
+func (m *maintenance) putVolume(volume *catalog.Volume) {
+	state := m.volumes[volume.ID]
+	if state == nil {
+		state = &volumeState{volume: &catalog.Volume{}}
+		m.volumes[volume.ID], m.volumeList = state, append(m.volumeList, state)
+	}
+	for _, holder := range state.volume.Holders {
+		if volume.FindPeer(holder.PeerID) == nil {
+			peer := m.getPeer(holder.PeerID)
+			peer.volumes = slices.DeleteFunc(peer.volumes, func(other *volumeState) bool { return other == state })
+		}
+	}
+	for _, holder := range volume.Holders {
+		if state.volume.FindPeer(holder.PeerID) == nil {
+			peer := m.getPeer(holder.PeerID)
+			peer.volumes = append(peer.volumes, state)
+		}
+	}
+	state.volume = volume
+	m.dirty[state] = struct{}{}
+}
+
+// assessVolume recounts a volume's copies, and notes whether it needs work. The planner must be locked.
+func (m *maintenance) assessVolume(state *volumeState) {
+	volume := state.volume
+	if state.assessed != volume {
+		m.addLoad(state.assessed, -1)
+		m.addLoad(volume, 1)
+		m.trackUploads(volume.ID, volume.Pending)
+	}
+	m.totals.add(state, -1)
+	state.assessed = volume
+	state.reachable = m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsOnline() })
+	state.counted = m.countCopies(volume, func(holder *catalog.Holder, peer *roster.Peer) bool {
+		return peer.IsOnline() || holder.State == catalog.HolderActive && peer.State != policy.StateExpired
+	})
+	m.totals.add(state, 1)
+
+	// An initial copy that is on its way to an online holder makes repair unnecessary.
+	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
+		if !m.peers[holder.PeerID].IsPresumedReachable() {
+			return ""
+		}
+		return volume.ListCopies(holder).Union(holder.Owed)
+	})
+	belowFloor := expected.listBelow(int(m.Settings.Floor)).Intersect(state.reachable.listAtLeast(1))
+	if state.work == nil {
+		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.findCleanup(state) == nil {
+			return
+		}
+		state.work = &volumeWork{}
+		m.working[state] = struct{}{}
+	}
+	work := state.work
+	if work.belowFloor.IsEmpty() {
+		work.belowFloorSince = -1
+	}
+	work.belowFloor = belowFloor
+	if !work.repairing.IsEmpty() && work.repairing.Intersect(belowFloor).IsEmpty() {
+		work.transfer.cancel()
+	}
+}
+
+func (m *maintenance) countCopies(volume *catalog.Volume, isIncluded func(*catalog.Holder, *roster.Peer) bool) coverage {
+	return computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
+		if !isIncluded(holder, &m.peers[holder.PeerID].Peer) {
+			return ""
+		}
+		return volume.ListCopies(holder)
+	})
+}
+
+func (m *maintenance) addLoad(volume *catalog.Volume, sign int64) {
+	if volume == nil {
+		return
+	}
+	for _, holder := range volume.Holders {
+		m.planner.AddLoad(m.peers[holder.PeerID].Index, sign*volume.LiveBytes)
+	}
+}
+
+// startVolumeTasks starts what each volume with work needs, and forgets the volumes that need nothing more.
+func (m *maintenance) startVolumeTasks(ctx context.Context) {
+	var repairCandidates []*volumeState
+	for state := range m.working {
+		work, isIdle := state.work, true
+		if cleanup := m.findCleanup(state); cleanup != nil {
+			isIdle = false
+			m.startTask(ctx, taskCleanup, &work.cleanup, cleanup, nil)
+		}
+		if owed := m.listOwed(state.volume); !owed.IsEmpty() {
+			isIdle = false
+			m.startCompletion(ctx, state, owed)
+		}
+		if !work.belowFloor.IsEmpty() {
+			isIdle = false
+			if work.transfer.isReady() {
+				repairCandidates = append(repairCandidates, state)
+			}
+		}
+		if isIdle && !work.cleanup.isRunning() && !work.transfer.isRunning() {
+			state.work = nil
+			delete(m.working, state)
+		}
+	}
+	m.startRepairs(ctx, repairCandidates)
+}

@@ -1,0 +1,194 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// The gateway delivers initial copies from the upload's body. The leader leaves it completionDelay, plus the time
+	// for the volume's bytes at gatewayWriteRate bytes per second, before it uses peers' uplinks for them.
+	completionDelay  = 2 * time.Second
+	gatewayWriteRate = 2 << 20
+	// maxCompletionFailures is the number of failed attempts after which initial copies are given up, so that
+	// repair stops counting on them.
+	maxCompletionFailures = 3
+	// repairPlanningShare bounds the planner's share of real time to one in this many parts.
+	repairPlanningShare = 10
+)
+
+// listOwed returns the initial copies that online holders still wait for.
+func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
+	for index := range volume.Holders {
+		if holder := &volume.Holders[index]; !holder.Owed.IsEmpty() && m.peers[holder.PeerID].IsOnline() {
+			owed = owed.Union(holder.Owed)
+		}
+	}
+	return owed
+}
+
+// listSources returns the online holders that have some of the files, in random order.
+func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) (peerIDs []uint64) {
+	for _, index := range rand.Perm(len(volume.Holders)) {
+		holder := &volume.Holders[index]
+		if holder.PeerID != destinationID && m.peers[holder.PeerID].IsOnline() && !volume.ListCopies(holder).Intersect(files).IsEmpty() {
+			peerIDs = append(peerIDs, holder.PeerID)
+		}
+	}
+	return peerIDs
+}
+
+// startCompletion delivers the initial copies that have been owed for longer than a gateway needs.
+func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
+	volume, work := state.volume, state.work
+	if work.owed.Intersect(owed).IsEmpty() {
+		work.owed, work.owedTime = owed, time.Now()
+	}
+	delay := completionDelay + time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second
+	if !work.transfer.isReady() || time.Since(work.owedTime) < delay {
+		return
+	}
+	for _, index := range rand.Perm(len(volume.Holders)) {
+		holder := volume.Holders[index]
+		files := holder.Owed.Intersect(work.owed).Intersect(state.reachable.listAtLeast(1))
+		if files.IsEmpty() || !m.peers[holder.PeerID].IsOnline() {
+			continue
+		}
+		job := &copyJob{volumeID: volume.ID, files: files, sourcePeerIDs: m.listSources(volume, files, holder.PeerID), destination: holder}
+		isLastAttempt := work.transfer.failureCount+1 >= maxCompletionFailures
+		m.startTask(ctx, taskCompletion, &work.transfer, func(ctx context.Context) error {
+			err := m.runCopyJob(ctx, job)
+			update := job.describeProgress()
+			if err != nil && isLastAttempt {
+				update.Cancelled = []byte(files)
+			}
+			m.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}, CompletionBytes: job.transferredBytes})
+			return err
+		}, nil)
+		return
+	}
+}
+
+// startRepairs asks the policy which of the volumes below floor to copy now.
+func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeState) {
+	start := time.Now()
+	if len(candidates) == 0 || start.Before(m.nextRepairRun) {
+		return
+	}
+	volumes := make([]policy.Volume, 0, len(candidates))
+	m.plan(func(table *roster.Table) {
+		for _, state := range candidates {
+			if state.work.belowFloorSince < 0 {
+				state.work.belowFloorSince = table.Now
+			}
+			volumes = append(volumes, m.describeVolume(state))
+		}
+		for _, transfer := range m.planner.PlanRepairs(volumes) {
+			if !m.startRepair(ctx, transfer, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
+				m.planner.FinishTransfer(transfer)
+			}
+		}
+	})
+	m.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))
+}
+
+// describeVolume presents a volume to the policy as its least-replicated file.
+func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
+	volume, files := state.volume, state.work.belowFloor
+	result := policy.Volume{
+		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
+		Bytes: int64(float64(volume.LiveBytes) * float64(files.Count()) / float64(volume.Live.Count())),
+	}
+	var weakest uint64
+	for count := 2; weakest == 0; count++ {
+		for weakest = range state.reachable.listBelow(count).Intersect(files).All() {
+			break
+		}
+	}
+	for _, holder := range volume.Holders {
+		if index := m.peers[holder.PeerID].Index; holder.HasFile(weakest) {
+			result.Holders = append(result.Holders, index)
+		} else {
+			result.PartialHolders = append(result.PartialHolders, index)
+		}
+	}
+	return result
+}
+
+// startRepair copies the files that are below floor, and no others, to a destination.
+func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer, sourceID, destinationID uint64) bool {
+	state := m.volumes[transfer.VolumeID]
+	volume, work := state.volume, state.work
+	job := &copyJob{volumeID: volume.ID, files: work.belowFloor, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
+	if holder := volume.FindPeer(destinationID); holder != nil {
+		if !holder.IsWritable() {
+			return false
+		}
+		job.files, job.destination = job.files.Intersect(holder.Missing), *holder
+	}
+	others := slices.DeleteFunc(m.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
+	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
+	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(error) {
+		work.repairing = ""
+		m.plan(func(*roster.Table) { m.planner.FinishTransfer(transfer) })
+	})
+	if isStarted {
+		work.repairing = job.files
+	}
+	return isStarted
+}
+
+// repair runs a job. For a new holder the order is: reserve the slot, stage the files, commit the activation, activate
+// them on the peer, record them. A crash before the activation is committed leaves a staged holder, which is fenced.
+// A crash after it leaves an active holder without files on record, which its inventory completes or which is dropped.
+func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
+	isStaged := job.destination.State == catalog.HolderStaged
+	if isStaged {
+		command := &catalogpb.AddHolder{VolumeId: job.volumeID, PeerId: job.destination.PeerID, Staged: true}
+		if job.destination.Placement, err = l.addHolder(ctx, command); err != nil {
+			return err
+		}
+	}
+	err = l.runCopyJob(ctx, job)
+	if isStaged && !job.copied.IsEmpty() {
+		if activationErr := l.activate(ctx, job); activationErr != nil {
+			job.copied, err = "", activationErr
+		}
+	}
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
+	return err
+}
+
+func (l *Leader) activate(ctx context.Context, job *copyJob) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// A destination that left would keep its slot for the whole departure timeout without having a copy.
+	if peer := l.Roster.GetPeer(job.destination.PeerID); !peer.IsOnline() {
+		return fmt.Errorf("destination %016x of volume %016x went offline", peer.ID, job.volumeID)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+	defer cancel()
+	volume := l.Shard.GetVolume(job.volumeID)
+	if err := l.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
+		return err
+	}
+	inventory, err := wire.Activate.Call(ctx, l.Network.Route(job.destination.PeerID), makePlacementRequest(volume, &job.destination))
+	if err != nil {
+		return fmt.Errorf("activate volume %016x on peer %016x: %w", volume.ID, job.destination.PeerID, err)
+	}
+	// The peer may have restarted during the transfer, and lost what it had staged.
+	activated, err := seqset.Parse(inventory.Generations)
+	job.copied = job.copied.Intersect(activated)
+	return err
+}
