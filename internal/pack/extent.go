@@ -1,0 +1,71 @@
+package pack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+// An extent is a table of one checksum per sealed chunk, followed by the sealed file.
+const (
+	chunkSize = crypt.SealedChunkSize
+	// scanSize is the read length of scrubbing and compaction.
+	scanSize = 4 * chunkSize
+)
+
+func countChunks(size int64) int64 { return (size + chunkSize - 1) / chunkSize }
+
+func (r *record) getDataOffset() int64 { return r.offset + countChunks(r.size)*checksumSize }
+
+func (r *record) getExtentSize() int64 {
+	return alignUp(countChunks(r.size)*checksumSize+r.size, slotSize)
+}
+
+// computeChecksums returns the checksum table of whole chunks that start at offset within the file.
+func (r *record) computeChecksums(data []byte, offset int64) []byte {
+	table := make([]byte, 0, countChunks(int64(len(data)))*checksumSize)
+	seed := crc32.Checksum(r.fileID[:], castagnoli) + uint32(offset/chunkSize)
+	for chunk := range slices.Chunk(data, chunkSize) {
+		table = binary.LittleEndian.AppendUint32(table, crc32.Update(seed, castagnoli, chunk))
+		seed++
+	}
+	return table
+}
+
+// writeChunks stores whole chunks that start at offset within the file.
+func (r *record) writeChunks(file io.WriterAt, data []byte, offset int64) error {
+	if err := writeAt(file, r.computeChecksums(data, offset), r.offset+offset/chunkSize*checksumSize); err != nil {
+		return err
+	}
+	return writeAt(file, data, r.getDataOffset()+offset)
+}
+
+// readChunks fills buffer with whole chunks that start at offset within the file, and verifies them.
+func (r *record) readChunks(file io.ReaderAt, buffer []byte, offset int64) error {
+	table := make([]byte, countChunks(int64(len(buffer)))*checksumSize)
+	if _, err := file.ReadAt(table, r.offset+offset/chunkSize*checksumSize); err != nil {
+		return err
+	}
+	if _, err := file.ReadAt(buffer, r.getDataOffset()+offset); err != nil {
+		return err
+	}
+	if !slices.Equal(table, r.computeChecksums(buffer, offset)) {
+		return fmt.Errorf("checksum mismatch in bytes %d to %d", offset, offset+int64(len(buffer)))
+	}
+	return nil
+}
+
+// verifyExtent reads and verifies the whole file.
+func (r *record) verifyExtent(file io.ReaderAt) error {
+	buffer := make([]byte, min(r.size, scanSize))
+	for offset := int64(0); offset < r.size; offset += scanSize {
+		if err := r.readChunks(file, buffer[:min(scanSize, r.size-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

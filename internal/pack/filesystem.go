@@ -1,0 +1,119 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+)
+
+// FileSystem is the part of a file system that a store uses. Tests replace it to drop unsynced writes and to inject errors.
+type FileSystem interface {
+	// Create creates a file for reading and writing, and fails if path exists.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	ListDirectory(path string) ([]string, error)
+	SyncDirectory(path string) error
+	GetFreeBytes(path string) (int64, error)
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	GetSize() (int64, error)
+	// CheckLinked returns an error that wraps fs.ErrNotExist if the file's path no longer leads to this file.
+	CheckLinked() error
+	// PunchHole frees the disk blocks of a range, or returns an error if the file system cannot.
+	PunchHole(offset, length int64) error
+}
+
+// OSFileSystem is the operating system's FileSystem.
+type OSFileSystem struct{}
+
+// Create implements FileSystem.
+func (OSFileSystem) Create(path string) (File, error) {
+	return openOSFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+// Open implements FileSystem.
+func (OSFileSystem) Open(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
+
+// Rename implements FileSystem.
+func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FileSystem.
+func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
+
+// SyncDirectory implements FileSystem.
+func (OSFileSystem) SyncDirectory(path string) error { return fsutil.SyncDirectory(path) }
+
+// ListDirectory implements FileSystem.
+func (OSFileSystem) ListDirectory(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+type osFile struct{ *os.File }
+
+func openOSFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (f osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) CheckLinked() error {
+	opened, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	current, err := os.Stat(f.Name())
+	if err == nil && !os.SameFile(opened, current) {
+		return fmt.Errorf("%s was replaced: %w", f.Name(), fs.ErrNotExist)
+	}
+	return err
+}
+
+// readPadded fills buffer from offset, with zeros for bytes beyond the end of the file.
+func readPadded(file io.ReaderAt, buffer []byte, offset int64) error {
+	byteCount, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		clear(buffer[byteCount:])
+		return nil
+	}
+	return err
+}
+
+func writeAt(file io.WriterAt, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	return err
+}
+
+func removeIfExists(fileSystem FileSystem, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// stallTimeout is the age of an unfinished disk operation at which the disk counts as stalled.
+	stallTimeout = 10 * time.Second
+	// minProbeInterval bounds the rate of probes, which GetHealth triggers.
+	minProbeInterval = 200 * time.Millisecond
+	// syncProbeInterval is the time between the probes of a healthy disk that also write and sync.
+	syncProbeInterval = 30 * time.Second
+
+	probeFileName   = "probe"
+	reserveFileName = "reserve"
+	// reserveFileBytes is disk space that is held back for tombstones.
+	reserveFileBytes = 128 << 10
+	// minFreeBytes is the free disk space that appends leave. A store accepts new volumes with minAcceptingBytes.
+	minFreeBytes      = 1 << 20
+	minAcceptingBytes = 4 << 20
+	// A store accepts new volumes while 1/quotaHeadroomDivisor of its quota, or maxQuotaHeadroom, is unused.
+	quotaHeadroomDivisor = 32
+	maxQuotaHeadroom     = 256 << 20
+)
+
+// GetHealth returns the last known health without touching the disk, and triggers a probe in the background.
+func (s *Store) GetHealth() *wire.PeerHealth {
+	signal(s.probeWakeup)
+	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
+	return &wire.PeerHealth{
+		Serving:          isServing,
+		Accepting:        isServing && !s.isLowOnSpace.Load() && !s.isQuotaTight(),
+		UsedBytes:        s.usedBytes.Load(),
+		InventoryVersion: s.inventoryVersion.Load(),
+	}
+}
+
+func (s *Store) isQuotaTight() bool {
+	return s.quotaBytes > 0 && s.quotaBytes-s.usedBytes.Load() < min(s.quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
+}
+
+// reserveBytes adds size to usedBytes, or fails with CodeFull.
+func (s *Store) reserveBytes(size int64) error {
+	if freeBytes, err := s.fileSystem.GetFreeBytes(s.directory); err == nil && freeBytes < size+minFreeBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
+	}
+	if usedBytes := s.usedBytes.Add(size); s.quotaBytes > 0 && usedBytes > s.quotaBytes {
+		s.usedBytes.Add(-size)
+		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes-size, s.quotaBytes)
+	}
+	return nil
+}
+
+// checkDirectory fails if the pack directory is no longer the one that the store opened.
+func (s *Store) checkDirectory() error {
+	file := s.probeFile.Load()
+	if file == nil {
+		return nil
+	}
+	if err := (*file).CheckLinked(); err != nil {
+		s.setFailing(err)
+		return link.Errorf(link.CodeUnavailable, "directory %s was deleted or replaced; restart the peer: %v", s.directory, err)
+	}
+	return nil
+}
+
+func (s *Store) setFailing(err error) {
+	if wasFailing := s.isFailing.Swap(err != nil); err != nil && !wasFailing {
+		s.logger.Error("disk is failing", "directory", s.directory, "error", err)
+	} else if err == nil && wasFailing {
+		s.logger.Info("disk has recovered", "directory", s.directory)
+	}
+}
+
+func (s *Store) runProbes(ctx context.Context) {
+	syncTime, wasQuotaTight := time.Now().Add(rand.N(syncProbeInterval)), false
+	for probeTime := (time.Time{}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.probeWakeup:
+		}
+		if time.Since(probeTime) < minProbeInterval {
+			continue
+		}
+		probeTime = time.Now()
+		err := s.checkDirectory()
+		if err != nil {
+			continue
+		}
+		if s.hasRecentError.Swap(false) || s.isFailing.Load() || probeTime.After(syncTime) {
+			syncTime = probeTime.Add(syncProbeInterval)
+			s.setFailing(s.probeDisk())
+		}
+		s.updateFreeSpace()
+		isQuotaTight := s.isQuotaTight()
+		if isQuotaTight && !wasQuotaTight {
+			for _, p := range s.listPacks() {
+				s.scheduleMaintenance(p)
+			}
+		}
+		wasQuotaTight = isQuotaTight
+	}
+}
+
+// openProbeFile opens the file whose identity stands for the directory's.
+func (s *Store) openProbeFile() error {
+	path := filepath.Join(s.directory, probeFileName)
+	file, err := s.fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.fileSystem.Create(path)
+	}
+	if err == nil {
+		s.probeFile.Store(&file)
+	}
+	return err
+}
+
+// probeDisk writes, syncs and reads one slot, and looks for deleted packs. A full disk is not a failing one.
+func (s *Store) probeDisk() (err error) {
+	if s.probeFile.Load() == nil {
+		err = s.openProbeFile()
+	}
+	if err == nil {
+		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
+		err = errors.Join(writeAt(file, buffer, 0), file.Sync(), readPadded(file, buffer, 0))
+	}
+	if err != nil && !isDiskFull(err) {
+		return err
+	}
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, p := range s.listPacks() {
+		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
+			p.verifyIndex()
+		}
+	}
+	return nil
+}
+
+// updateFreeSpace also recreates the reserve file once there is room for it.
+func (s *Store) updateFreeSpace() {
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	isLow := err == nil && freeBytes < minAcceptingBytes
+	if !isLow && !s.hasReserve.Load() {
+		isLow = isDiskFull(s.createReserve())
+	}
+	s.isLowOnSpace.Store(isLow)
+}
+
+func (s *Store) createReserve() error {
+	path := filepath.Join(s.directory, reserveFileName)
+	if err := removeIfExists(s.fileSystem, path); err != nil {
+		return err
+	}
+	file, err := s.fileSystem.Create(path)
+	if err != nil {
+		return err
+	}
+	content := make([]byte, reserveFileBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // Zeros would occupy nothing on a compressing file system.
+	if err := errors.Join(writeAt(file, content, 0), file.Close()); err != nil {
+		return errors.Join(err, s.fileSystem.Remove(path))
+	}
+	s.hasReserve.Store(true)
+	return nil
+}
+
+func (s *Store) releaseReserve() {
+	s.hasReserve.Store(false)
+	s.isLowOnSpace.Store(true)
+	_ = s.fileSystem.Remove(filepath.Join(s.directory, reserveFileName))
+}

@@ -1,0 +1,123 @@
+package pack
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+// index is the state that a pack's records add up to.
+type index struct {
+	// entries has one record per file, sorted by file ID. Its kinds are kindCopy, kindDamaged and kindRemoved.
+	entries          []record
+	placement        uint32
+	droppedPlacement uint32
+	hasDrop          bool
+}
+
+func isValidGeneration(generation uint64) bool {
+	return generation >= 1 && generation < seqset.MaxValue
+}
+
+// hasExtent reports whether an entry refers to stored bytes, intact or not.
+func hasExtent(entry record) bool { return entry.kind == kindCopy || entry.kind == kindDamaged }
+
+func compareFileIDs(left, right record) int { return bytes.Compare(left.fileID[:], right.fileID[:]) }
+
+// mergeRecord returns the entry that results from a record, and false if the record is obsolete.
+// The zero entry stands for an unknown file.
+func mergeRecord(entry, r record) (record, bool) {
+	switch {
+	case r.kind == kindDamaged || r.kind == kindVerified:
+		if !hasExtent(entry) || entry.generation != r.generation || entry.offset != r.offset {
+			return entry, false
+		}
+		entry.kind = kindCopy
+		if r.kind == kindDamaged {
+			entry.kind = kindDamaged
+		}
+		return entry, true
+	case r.generation < entry.generation, r.generation == entry.generation && entry.kind == kindRemoved && r.kind == kindCopy:
+		return entry, false
+	}
+	return r, true
+}
+
+// buildIndex has the result of applying records in order, in O(n log n) time. It overwrites records.
+func buildIndex(records []record) index {
+	result := index{entries: records[:0]}
+	for _, r := range records {
+		if result.applyFences(r); r.kind <= kindRemoved {
+			result.entries = append(result.entries, r)
+		}
+	}
+	slices.SortStableFunc(result.entries, compareFileIDs)
+	merged := result.entries[:0]
+	for _, r := range result.entries {
+		if last := len(merged) - 1; last >= 0 && merged[last].fileID == r.fileID {
+			merged[last], _ = mergeRecord(merged[last], r)
+		} else if entry, ok := mergeRecord(record{}, r); ok {
+			merged = append(merged, entry)
+		}
+	}
+	result.entries = slices.Clone(merged)
+	return result
+}
+
+func (x *index) applyFences(r record) {
+	x.placement = max(x.placement, r.placement)
+	if r.kind == kindDrop {
+		x.entries, x.placement = slices.DeleteFunc(x.entries, hasExtent), 0
+	}
+	if r.kind == kindDrop || (r.kind == kindFence && r.size != 0) {
+		x.droppedPlacement, x.hasDrop = max(x.droppedPlacement, uint32(r.generation)), true
+	}
+}
+
+// applyRecord returns the entry that the file had before, and false if the record is obsolete.
+func (x *index) applyRecord(r record) (previous record, ok bool) {
+	if x.applyFences(r); r.kind > kindRemoved {
+		return record{}, true
+	}
+	position, found := slices.BinarySearchFunc(x.entries, r, compareFileIDs)
+	if found {
+		previous = x.entries[position]
+		x.entries[position], ok = mergeRecord(previous, r)
+		return previous, ok
+	}
+	entry, ok := mergeRecord(record{}, r)
+	if ok {
+		x.entries = slices.Insert(x.entries, position, entry)
+	}
+	return record{}, ok
+}
+
+// findEntry returns the zero record for an unknown file.
+func (x *index) findEntry(fileID crypt.FileID) record {
+	if position, found := slices.BinarySearchFunc(x.entries, record{fileID: fileID}, compareFileIDs); found {
+		return x.entries[position]
+	}
+	return record{}
+}
+
+func (x *index) isDropped(placement uint32) bool { return x.hasDrop && placement <= x.droppedPlacement }
+
+// makeFenceRecord returns a record that preserves the placement fences. Its size is 1 if a placement was dropped.
+func (x *index) makeFenceRecord() record {
+	fence := record{kind: kindFence, placement: x.placement, generation: uint64(x.droppedPlacement)}
+	if x.hasDrop {
+		fence.size = 1
+	}
+	return fence
+}
+
+func (x *index) selectEntries(kind recordKind) (entries []record) {
+	for _, entry := range x.entries {
+		if entry.kind == kind {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}

@@ -1,0 +1,75 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+// CopyStatus is the result of verifying one stored copy.
+type CopyStatus struct {
+	FileID crypt.FileID
+	Intact bool
+}
+
+// Inspect verifies every copy in dataDirectory. It writes nothing and takes no lock, so a peer may be running.
+func Inspect(dataDirectory string) ([]CopyStatus, error) {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	}
+	directory := filepath.Join(dataDirectory, packDirectoryName)
+	names, err := OSFileSystem{}.ListDirectory(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	copies := []CopyStatus{}
+	for _, name := range names {
+		volumeID, ok := parsePackName(name)
+		if !ok {
+			continue
+		}
+		// The open file stays consistent when a compaction renames another over it.
+		file, err := os.Open(filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		found, err := inspectPack(file, volumeID)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
+		}
+		copies = append(copies, found...)
+	}
+	return copies, nil
+}
+
+// inspectPack reads the index again after a failed verification, because a running peer may have removed or
+// replaced the copy and reclaimed its space.
+func inspectPack(file io.ReaderAt, volumeID uint64) ([]CopyStatus, error) {
+	isIntact := map[int64]bool{} // by extent offset
+	for {
+		log, err := readLog(file, volumeID)
+		if err != nil {
+			return nil, err
+		}
+		var copies []CopyStatus
+		hasNewFailure := false
+		for _, entry := range buildIndex(log.records).entries {
+			if !hasExtent(entry) {
+				continue
+			}
+			if _, isVerified := isIntact[entry.offset]; !isVerified {
+				isIntact[entry.offset] = entry.verifyExtent(file) == nil
+				hasNewFailure = hasNewFailure || !isIntact[entry.offset]
+			}
+			copies = append(copies, CopyStatus{FileID: entry.fileID, Intact: isIntact[entry.offset]})
+		}
+		if !hasNewFailure {
+			return copies, nil
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+)
+
+// pack is one volume's pack file, or one staged pack. Its locks are declared in the order in which they are taken.
+type pack struct {
+	store    *Store
+	volumeID uint64
+	path     string
+	isStaged bool
+
+	// activateMu serializes activations.
+	activateMu sync.Mutex
+	// writeMu is shared by writers. Holding it exclusively freezes the pack's content.
+	writeMu sync.RWMutex
+	// commitLock, a mutex that can be waited for in a select, guards log and needsDirectorySync.
+	commitLock         chan struct{}
+	log                recordLog
+	needsDirectorySync bool
+	// fileMu is shared by readers. The file at path is replaced only with writeMu and fileMu held exclusively.
+	fileMu sync.RWMutex
+
+	// mu guards the rest, and is never held during I/O.
+	mu sync.Mutex
+	index
+	size          int64 // end of the last allocation; 0 while there is no file
+	commitQueue   []*commitRequest
+	writes        map[writeKey]*write
+	finishedParts []finishedPart
+	fileEpoch     uint64 // counts replacements of the file
+	syncEpoch     uint64 // counts failed syncs, each of which may have discarded any unsynced data
+	lastWriteTime time.Time
+	// failure is set while the in-memory state does not describe the file. Maintenance reloads the pack.
+	failure error
+	chores  chores
+}
+
+func (s *Store) newPack(volumeID uint64, path string) *pack {
+	return &pack{store: s, volumeID: volumeID, path: path, commitLock: make(chan struct{}, 1), lastWriteTime: time.Now()}
+}
+
+func (p *pack) lockCommits()   { p.commitLock <- struct{}{} }
+func (p *pack) unlockCommits() { <-p.commitLock }
+
+// setSize requires mu.
+func (p *pack) setSize(size int64) {
+	p.store.usedBytes.Add(size - p.size)
+	p.size = size
+}
+
+// allocateBlock is exempt from the quota, so that a full peer can store tombstones.
+func (p *pack) allocateBlock(size int64) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.setSize(p.size + size)
+	return p.size - size
+}
+
+// withFile runs use on the pack's file. It requires writeMu or fileMu.
+func (p *pack) withFile(use func(File) error) error {
+	opened, err := p.store.handles.acquire(p.path)
+	if err == nil {
+		err = use(opened.File)
+		p.store.handles.release(opened)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		p.setFailure(err)
+	}
+	return err
+}
+
+func (p *pack) setFailure(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.failure == nil {
+		p.store.logger.Warn("pack is unavailable", "path", p.path, "error", err)
+		p.store.inventoryVersion.Add(1)
+	}
+	p.failure = link.Errorf(link.CodeUnavailable, "pack %s is unavailable: %v", p.path, err)
+	p.store.scheduleMaintenance(p)
+}
+
+// createFile creates the pack's file unless it exists. It requires writeMu.
+func (p *pack) createFile() error {
+	if exists, err := p.checkFile(); exists || err != nil {
+		return err
+	}
+	p.lockCommits()
+	defer p.unlockCommits()
+	if exists, err := p.checkFile(); exists || err != nil {
+		return err
+	}
+	if err := p.store.checkDirectory(); err != nil {
+		return err
+	}
+	file, err := p.store.fileSystem.Create(p.path)
+	if err != nil {
+		if errors.Is(err, fs.ErrExist) {
+			p.setFailure(err)
+		}
+		return err
+	}
+	log, err := initializeLog(file, p.volumeID)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, p.store.fileSystem.Remove(p.path))
+	}
+	p.log, p.needsDirectorySync = log, true
+	p.allocateBlock(log.getEndOffset())
+	return nil
+}
+
+func (p *pack) checkFile() (exists bool, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.size > 0, p.failure
+}
+
+// load replaces the in-memory state with the file's. It requires writeMu exclusively.
+func (p *pack) load() error {
+	p.fileMu.Lock()
+	defer p.fileMu.Unlock()
+	p.store.handles.evict(p.path)
+	log, fileSize, err := p.recoverLog()
+	if errors.Is(err, fs.ErrNotExist) {
+		log, err = &scannedLog{}, p.store.checkDirectory()
+	}
+	if err != nil {
+		p.setFailure(err)
+		return fmt.Errorf("load %s: %w", p.path, err)
+	}
+	loaded, size, isTruncated := buildIndex(log.records), int64(0), false
+	if log.blockOffsets != nil {
+		size = max(alignUp(fileSize, slotSize), log.getEndOffset())
+	}
+	for i := range loaded.entries {
+		if entry := &loaded.entries[i]; hasExtent(*entry) && entry.getDataOffset()+entry.size > fileSize {
+			entry.kind, isTruncated = kindDamaged, true
+			size = max(size, entry.offset+entry.getExtentSize())
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.log, p.index, p.failure = log.recordLog, loaded, nil
+	p.setSize(size)
+	p.discardWrites()
+	p.fileEpoch++
+	p.chores = chores{needsRewrite: log.isDamaged, hasUnsavedDamage: isTruncated}
+	if log.isDamaged || isTruncated || p.size > p.computeLiveBytes() {
+		p.noteGarbage()
+	}
+	return nil
+}
+
+// recoverLog reads the log, and syncs records above the watermark, which a killed process may have left in the page cache.
+func (p *pack) recoverLog() (*scannedLog, int64, error) {
+	file, err := p.store.fileSystem.Open(p.path)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	log, err := readLog(file, p.volumeID)
+	if err != nil {
+		return nil, 0, err
+	}
+	switch slotCount := uint64(log.nextSlot); {
+	case slotCount > log.syncedSlotCount:
+		if err = errors.Join(log.writeRecords(file, nil, nil), file.Sync()); err == nil {
+			_ = log.advance(file, 0)
+		} else if isDiskFull(err) {
+			err = nil // The next commit erases the stale slots.
+		}
+	case slotCount < log.syncedSlotCount: // Damage removed the last records, and their slots will be reused.
+		err = errors.Join(log.advance(file, 0), file.Sync())
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	fileSize, err := file.GetSize()
+	return log, fileSize, err
+}

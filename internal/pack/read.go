@@ -1,0 +1,161 @@
+package pack
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// listPageSize is the largest number of files and tombstones in one ListFiles response.
+const listPageSize = 4096
+
+// Read returns a range of a file, shortened to the file's end, after verifying the chunks that it touches.
+// The intact ranges of a damaged copy stay readable.
+func (s *Store) Read(request *wire.ReadRequest) (data []byte, err error) {
+	fileID, err := parseFileID(request.FileId)
+	if err != nil {
+		return nil, err
+	}
+	if request.Offset < 0 || request.Length < 0 || request.Length > wire.PartSize {
+		return nil, link.Errorf(link.CodeInvalid, "offset is %d and length is %d; expected an offset from 0 and a length from 0 to %d",
+			request.Offset, request.Length, wire.PartSize)
+	}
+	if err := s.beginRequest(); err != nil {
+		return nil, err
+	}
+	defer s.endRequest(&err)
+	p := s.getPack(request.VolumeId)
+	if p == nil {
+		return nil, link.Errorf(link.CodeNotFound, "volume %016x is not stored", request.VolumeId)
+	}
+	return p.readRange(fileID, request.Offset, request.Length, nil)
+}
+
+// readRange reads into buffer if that is large enough.
+func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byte) ([]byte, error) {
+	p.fileMu.RLock()
+	defer p.fileMu.RUnlock()
+	for {
+		p.mu.Lock()
+		entry := p.findEntry(fileID)
+		p.mu.Unlock()
+		if !hasExtent(entry) {
+			return nil, link.Errorf(link.CodeNotFound, "file %s is not in volume %016x", fileID, p.volumeID)
+		}
+		if offset > entry.size {
+			return nil, link.Errorf(link.CodeInvalid, "offset is %d; file %s has %d bytes", offset, fileID, entry.size)
+		}
+		end := min(offset+length, entry.size)
+		start := offset / chunkSize * chunkSize
+		alignedLength := int(min(alignUp(end, chunkSize), entry.size) - start)
+		buffer = slices.Grow(buffer[:0], alignedLength)[:alignedLength]
+		var damage error
+		if err := p.withFile(func(file File) error { damage = entry.readChunks(file, buffer, start); return nil }); err != nil {
+			return nil, err
+		}
+		if damage == nil {
+			return buffer[offset-start : end-start], nil
+		}
+		if p.markDamaged(entry, damage) {
+			return nil, link.Errorf(link.CodeCorrupt, "file %s in volume %016x is damaged: %v", fileID, p.volumeID, damage)
+		}
+	}
+}
+
+// markDamaged removes a copy from the inventory. It reports false if the entry changed during the read,
+// in which case the bytes may have been reclaimed and are no sign of damage.
+func (p *pack) markDamaged(entry record, cause error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	entry.kind, entry.placement = kindDamaged, 0
+	previous, ok := p.applyRecord(entry)
+	if ok && previous.kind == kindCopy {
+		p.store.logger.Warn("copy is damaged", "path", p.path, "file_id", entry.fileID.String(), "error", cause)
+		p.store.inventoryVersion.Add(1)
+		p.chores.hasUnsavedDamage = true
+		p.store.scheduleMaintenance(p)
+	}
+	return ok
+}
+
+// ListInventory returns the volumes of a shard that have an intact copy, in order of volume ID.
+func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
+	for _, p := range s.listPacks() {
+		if wire.GetVolumeShard(p.volumeID) != shard {
+			continue
+		}
+		if inventory := p.getInventory(); len(inventory.Generations) > 0 {
+			volumes = append(volumes, inventory)
+		}
+	}
+	return volumes
+}
+
+func (p *pack) getInventory() *wire.VolumeInventory {
+	var generations []uint64
+	p.mu.Lock()
+	placement := p.placement
+	for i := range p.entries {
+		if p.entries[i].kind == kindCopy && p.failure == nil {
+			generations = append(generations, p.entries[i].generation)
+		}
+	}
+	p.mu.Unlock()
+	slices.Sort(generations)
+	return &wire.VolumeInventory{VolumeId: p.volumeID, Placement: placement, Generations: []byte(seqset.Of(generations...))}
+}
+
+func makeFileEntry(entry record) *wire.FileEntry {
+	return &wire.FileEntry{FileId: slices.Clone(entry.fileID[:]), Generation: entry.generation, SealedSize: entry.size}
+}
+
+// ListFiles returns a page of a volume's intact copies and tombstones. The next page starts after the highest
+// generation in either list.
+func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResponse, error) {
+	response := &wire.ListFilesResponse{}
+	p := s.getPack(volumeID)
+	if p == nil {
+		return response, nil
+	}
+	p.mu.Lock()
+	entries, err := slices.Clone(p.entries), p.failure
+	p.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(e record) bool { return e.generation <= afterGeneration || e.kind == kindDamaged })
+	slices.SortFunc(entries, func(left, right record) int { return cmp.Compare(left.generation, right.generation) })
+	response.More = len(entries) > listPageSize
+	for _, entry := range entries[:min(len(entries), listPageSize)] {
+		if entry.kind == kindRemoved {
+			response.RemovedFiles = append(response.RemovedFiles, makeFileEntry(entry))
+		} else {
+			response.Files = append(response.Files, makeFileEntry(entry))
+		}
+	}
+	return response, nil
+}
+
+// Locate returns the intact copies of the given files, in any volume.
+func (s *Store) Locate(encodedIDs [][]byte) (files []*wire.LocatedFile, err error) {
+	fileIDs := make([]crypt.FileID, len(encodedIDs))
+	for i, encoded := range encodedIDs {
+		if fileIDs[i], err = parseFileID(encoded); err != nil {
+			return nil, err
+		}
+	}
+	for _, p := range s.listPacks() {
+		p.mu.Lock()
+		for _, fileID := range fileIDs {
+			if entry := p.findEntry(fileID); entry.kind == kindCopy && p.failure == nil {
+				files = append(files, &wire.LocatedFile{VolumeId: p.volumeID, File: makeFileEntry(entry)})
+			}
+		}
+		p.mu.Unlock()
+	}
+	return files, nil
+}

@@ -1,0 +1,94 @@
+package pack
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Remove durably removes each file's generations up to the given one, and refuses later appends of them.
+// Staged copies of those generations are removed at activation.
+func (s *Store) Remove(volumeID uint64, files []*wire.FileEntry) (err error) {
+	tombstones := make([]record, len(files))
+	for i, file := range files {
+		if tombstones[i], err = parseFileEntry(file, kindRemoved); err != nil {
+			return err
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	if err := s.beginRequest(); err != nil {
+		return err
+	}
+	defer s.endRequest(&err)
+	p := s.getOrCreatePack(volumeID)
+	p.writeMu.RLock()
+	defer p.writeMu.RUnlock()
+	p.mu.Lock()
+	tombstones = slices.DeleteFunc(tombstones, func(r record) bool {
+		entry := p.findEntry(r.fileID)
+		return p.failure == nil && (entry.generation > r.generation || entry.generation == r.generation && entry.kind == kindRemoved)
+	})
+	p.mu.Unlock()
+	if len(tombstones) == 0 {
+		return p.confirmDurable()
+	}
+	slices.SortFunc(tombstones, compareFileIDs) // Ascending insertions move the fewest entries.
+	return p.commitRemoval(tombstones...)
+}
+
+// commitRemoval commits records, with the space of the reserve file if the disk is full.
+func (p *pack) commitRemoval(records ...record) error {
+	err := p.commitRecords(records...)
+	if isDiskFull(err) {
+		p.store.releaseReserve()
+		err = p.commitRecords(records...)
+	}
+	return err
+}
+
+// DropVolume removes a volume's copies, and durably refuses placements up to the given one.
+// It fails with CodeFenced if a higher placement has written to the volume.
+func (s *Store) DropVolume(volumeID uint64, placement uint32) (err error) {
+	if err := s.beginRequest(); err != nil {
+		return err
+	}
+	defer s.endRequest(&err)
+	if err := s.getOrCreatePack(volumeID).drop(placement); err != nil {
+		return err
+	}
+	for key, staged := range s.listStagedPacks() {
+		if key.volumeID == volumeID && key.placement <= placement {
+			staged.discard()
+		}
+	}
+	return nil
+}
+
+// drop holds writeMu exclusively, so that a drop record is written only if no higher placement precedes it.
+func (p *pack) drop(placement uint32) error {
+	p.writeMu.Lock()
+	defer p.writeMu.Unlock()
+	p.mu.Lock()
+	packPlacement, isDropped := p.placement, p.isDropped(placement) && p.failure == nil
+	p.mu.Unlock()
+	if packPlacement > placement {
+		return link.Errorf(link.CodeFenced, "placement is %d; volume %016x has placement %d", placement, p.volumeID, packPlacement)
+	}
+	if isDropped {
+		return p.confirmDurable()
+	}
+	if err := p.commitRemoval(record{kind: kindDrop, generation: uint64(placement)}); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range p.writes {
+		if w.target.placement <= placement {
+			p.unregisterWrite(w)
+		}
+	}
+	return nil
+}
