@@ -1,0 +1,80 @@
+// Package gateway implements the read, upload, delete and copy paths.
+//
+// Invariants:
+//   - No byte leaves the package before every byte of its response is verified.
+//   - Each read establishes for itself that the file exists, from a cached location under a valid lease or from a
+//     lookup. Only then may it use cached bytes or join a fetch, so neither can reveal a deleted file.
+//   - An upload is acknowledged only after its synced copies meet the acknowledgement rule and its record is committed.
+//
+// All methods of Gateway are safe for concurrent use.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Errors for errors.Is. The returned errors wrap them and name the cause.
+var (
+	// ErrNotFound means that the catalog's current state has no such file.
+	ErrNotFound = errors.New("file not found")
+	// ErrUnavailable means that the catalog or the file's holders are unreachable.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrRefused means that an upload was not acknowledged.
+	ErrRefused = errors.New("upload refused")
+	// ErrTooLarge means that an upload exceeds Config.MaxFileBytes.
+	ErrTooLarge = errors.New("file too large")
+	// ErrReferenced means that a delete by hash found names that refer to the file.
+	ErrReferenced = errors.New("file is referenced")
+	// ErrOverloaded means that the gateway has no spool space left for the request.
+	ErrOverloaded = errors.New("gateway overloaded")
+	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.
+	ErrIncompleteBody = errors.New("incomplete body")
+	// ErrInvalidRange means that a read's offset lies outside the file.
+	ErrInvalidRange = errors.New("invalid range")
+)
+
+// Peers reaches peers and reports their presence. *hub.Hub implements it.
+type Peers interface {
+	Route(peerID uint64) link.Caller
+	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
+	IsLocal(peerID uint64) bool
+	ListOnlinePeers() []uint64
+}
+
+// Cluster reaches the coordinators. *clusterclient.Client implements it.
+type Cluster interface {
+	GetDirectory() *wire.Directory
+	WaitForDirectory(ctx context.Context) (*wire.Directory, error)
+	GetLeader(groupID uint32) link.Caller
+	ListReplicas(groupID uint32) []link.Caller
+}
+
+// Config configures a Gateway.
+type Config struct {
+	Key     crypt.Key
+	Peers   Peers
+	Cluster Cluster
+	// SpoolDirectory holds large uploads and responses. New removes the spool files that it finds there.
+	SpoolDirectory string
+	// CacheBytes bounds the cache of bodies and locations. Zero disables both.
+	CacheBytes int64
+	// MaxFileBytes is the size of the largest upload. Zero means DefaultMaxFileBytes.
+	MaxFileBytes int64
+	// SpoolBytes bounds the total size of spool files. Zero means 32 GiB or twice MaxFileBytes, whichever is larger.
+	SpoolBytes int64
+	// Metrics and Logger may be nil.
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// DefaultMaxFileBytes is the default of Config.MaxFileBytes.
+const DefaultMaxFileBytes = 16 << 30

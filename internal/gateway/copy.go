@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// copyFileWindow lets the destination sync many small files in one group commit.
+	copyFileWindow = 32
+	// copyWindowBytes bounds what one request queues on its source's uplink.
+	copyWindowBytes = 4 * wire.PartSize
+	// backgroundPartTimeout is long because background traffic waits for all foreground traffic.
+	backgroundPartTimeout = 5 * time.Minute
+)
+
+// copyJob is one CopyFiles request.
+type copyJob struct {
+	gateway *Gateway
+	shard   *shard
+	request *wire.CopyFilesRequest
+	// abort ends the job when the destination fails.
+	abort            context.CancelFunc
+	transferredBytes atomic.Int64
+	// sourceFailures holds, by source index, the error of a source that is unreachable.
+	sourceFailures []atomic.Pointer[error]
+
+	mutex       sync.Mutex
+	generations []uint64
+	failure     error
+}
+
+func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+	shards, err := g.listShards(ctx)
+	if err != nil {
+		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
+	}
+	shardIndex := wire.GetVolumeShard(request.VolumeId)
+	if int(shardIndex) >= len(shards) {
+		return nil, link.Errorf(link.CodeInvalid, "volume_id %016x names shard %d; the cluster has %d", request.VolumeId, shardIndex, len(shards))
+	}
+	if len(request.SourcePeerIds) == 0 {
+		return nil, link.Errorf(link.CodeInvalid, "source_peer_ids is empty")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.ctx, cancel)()
+	job := &copyJob{
+		gateway: g, shard: shards[shardIndex], request: request, abort: cancel,
+		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
+	}
+
+	var files errgroup.Group
+	files.SetLimit(copyFileWindow)
+	window := semaphore.NewWeighted(copyWindowBytes)
+	for _, file := range request.Files {
+		weight := min(max(file.GetSealedSize(), 1), partWindow*wire.PartSize)
+		if err := window.Acquire(ctx, weight); err != nil {
+			job.recordResult(file, err)
+			break
+		}
+		files.Go(func() error {
+			defer window.Release(weight)
+			job.recordResult(file, job.copyFile(ctx, file))
+			return nil
+		})
+	}
+	_ = files.Wait() // Failures are in job.failure.
+
+	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load()}
+	if job.failure != nil {
+		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
+	}
+	return answer, nil
+}
+
+func (j *copyJob) recordResult(file *wire.FileEntry, err error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if err == nil {
+		j.generations = append(j.generations, file.Generation)
+	} else if j.failure == nil {
+		j.failure = fmt.Errorf("generation %d: %w", file.GetGeneration(), err)
+	}
+}
+
+func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
+	g, request := j.gateway, j.request
+	id, idErr := crypt.ParseFileID(file.GetFileId())
+	size, sizeErr := crypt.ComputePlainSize(file.GetSealedSize())
+	if err := errors.Join(idErr, sizeErr); err != nil {
+		return err
+	}
+	var writer *copyWriter
+	if request.DestinationPeerId != 0 {
+		writer = newCopyWriter(g.scheduler.getPeer(request.DestinationPeerId), request.VolumeId, request.Placement, file)
+		writer.isStaged, writer.isBackground = request.Staged, true
+	}
+	fetcher := g.newFetcher(&location{id: id, size: size})
+	err := transferParts(ctx, size, func(ctx context.Context, index int64) error {
+		chunks := getSegmentChunks(index, size)
+		length := chunks.getSealedLength(size)
+		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
+			return err
+		}
+		defer g.copyBuffers.Release(length)
+		sealed, err := j.readChunks(ctx, fetcher, file, chunks)
+		if err != nil || writer == nil {
+			return err
+		}
+		err = writer.appendPart(ctx, index, newSealedPart(sealed))
+		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
+			// The other files would use the source's uplink for nothing.
+			j.recordResult(file, err)
+			j.abort()
+		}
+		return err
+	})
+	if err != nil || writer == nil {
+		return err
+	}
+	return writer.checkSynced()
+}
+
+// readChunks returns verified ciphertext from the first source that has it intact. If every source is damaged, it
+// combines single chunks.
+func (j *copyJob) readChunks(ctx context.Context, fetcher *fetcher, file *wire.FileEntry, chunks chunkRange) ([]byte, error) {
+	var failure error
+	corruptCount := 0
+	for sourceIndex, peerID := range j.request.SourcePeerIds {
+		if known := j.sourceFailures[sourceIndex].Load(); known != nil {
+			failure = cmp.Or(failure, *known)
+			continue
+		}
+		sealed, err := j.readFromSource(ctx, fetcher, peerID, chunks)
+		if err == nil || ctx.Err() != nil {
+			return sealed, err
+		}
+		failure = cmp.Or(failure, err)
+		if isDamaged(err) {
+			j.shard.reports.addReport(classifyDamage(err), copyKey{j.request.VolumeId, file.Generation, peerID}, 0)
+		}
+		switch link.GetCode(err) {
+		case link.CodeUnavailable:
+			j.sourceFailures[sourceIndex].Store(&err)
+		case link.CodeCorrupt:
+			corruptCount++
+		default:
+		}
+	}
+	if corruptCount < 2 || chunks.countChunks() == 1 {
+		return nil, failure
+	}
+	var combined []byte
+	for index := chunks.first; index < chunks.end; index++ {
+		sealed, err := j.readChunks(ctx, fetcher, file, chunkRange{index, index + 1})
+		if err != nil {
+			return nil, err
+		}
+		combined = append(combined, sealed...)
+	}
+	return combined, nil
+}
+
+func (j *copyJob) readFromSource(ctx context.Context, fetcher *fetcher, peerID uint64, chunks chunkRange) (sealed []byte, err error) {
+	g, file := j.gateway, fetcher.file
+	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.id[:], Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(file.size)}
+	err = g.scheduler.getPeer(peerID).guardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {
+			return err
+		}
+		j.transferredBytes.Add(int64(len(sealed)))
+		g.metrics.copiedBytes.Add(float64(len(sealed)))
+		if int64(len(sealed)) != request.Length {
+			return errCorruptCopy
+		}
+		buffer := partBuffers.Get().(*[wire.PartSize]byte)
+		defer partBuffers.Put(buffer)
+		if _, err := fetcher.cipher.Open(buffer[:0], sealed, chunks.first); err != nil {
+			return errCorruptCopy
+		}
+		return nil
+	})
+	return sealed, err
+}

@@ -1,0 +1,269 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// Responses and uploads that do not fit in these budgets go to the spool.
+	responseMemoryBytes = 512 << 20
+	uploadMemoryBytes   = 512 << 20
+	// maxBufferedBytes is the size of the largest response or upload that is kept in memory.
+	maxBufferedBytes = 8 << 20
+
+	// Streamed transfers wait for these budgets, one segment or part at a time.
+	fetchBufferBytes = 256 << 20
+	writeBufferBytes = 512 << 20
+	copyBufferBytes  = 128 << 20
+
+	defaultSpoolBytes = 32 << 30
+
+	directoryTimeout = 2 * time.Second
+	// catalogTimeout outlasts a leader election, and bounds the time to refuse an upload without a quorum.
+	catalogTimeout = 4500 * time.Millisecond
+	// deleteTimeout outlasts the lease of an unreachable gateway.
+	deleteTimeout = 30 * time.Second
+)
+
+// Gateway serves files from peers.
+type Gateway struct {
+	key          crypt.Key
+	peers        Peers
+	cluster      Cluster
+	logger       *slog.Logger
+	metrics      *metrics
+	maxFileBytes int64
+
+	cache     *cache
+	spool     *spool
+	scheduler *scheduler
+	locator   *locator
+	responses responseTable
+
+	responseMemory, uploadMemory            budget
+	backgroundUploads                       budget
+	fetchBuffers, writeBuffers, copyBuffers *semaphore.Weighted
+
+	shards     atomic.Pointer[[]*shard]
+	shardsOnce sync.Once
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	closeMutex sync.RWMutex
+	goroutines sync.WaitGroup
+}
+
+// New starts a gateway. It does not wait for the coordinators.
+func New(config Config) (*Gateway, error) {
+	if config.Peers == nil || config.Cluster == nil || config.SpoolDirectory == "" {
+		return nil, errors.New("gateway configuration needs Peers, Cluster and SpoolDirectory")
+	}
+	if config.CacheBytes < 0 || config.MaxFileBytes < 0 || config.SpoolBytes < 0 {
+		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and SpoolBytes %d; expected no negative value",
+			config.CacheBytes, config.MaxFileBytes, config.SpoolBytes)
+	}
+	g := &Gateway{
+		key:               config.Key,
+		peers:             config.Peers,
+		cluster:           config.Cluster,
+		logger:            cmp.Or(config.Logger, slog.Default()),
+		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		responses:         responseTable{entries: map[responseKey]*response{}},
+		responseMemory:    budget{limit: responseMemoryBytes},
+		uploadMemory:      budget{limit: uploadMemoryBytes},
+		backgroundUploads: budget{limit: maxBackgroundUploads},
+		fetchBuffers:      semaphore.NewWeighted(fetchBufferBytes),
+		writeBuffers:      semaphore.NewWeighted(writeBufferBytes),
+		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),
+	}
+	var err error
+	if g.spool, err = openSpool(config.SpoolDirectory, cmp.Or(config.SpoolBytes, max(defaultSpoolBytes, 2*g.maxFileBytes))); err != nil {
+		return nil, err
+	}
+	g.cache = newCache(config.CacheBytes)
+	if g.metrics, err = newMetrics(g, config.Metrics); err != nil {
+		g.cache.close()
+		return nil, err
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.scheduler = newScheduler(g)
+	g.locator = newLocator(g)
+	g.startGoroutine(g.locator.runRounds)
+	g.startGoroutine(func() {
+		if directory, err := g.cluster.WaitForDirectory(g.ctx); err == nil {
+			g.startShards(directory)
+		}
+	})
+	return g, nil
+}
+
+// Close cancels all background work and waits for it to end.
+func (g *Gateway) Close() {
+	g.closeMutex.Lock()
+	g.cancel()
+	g.closeMutex.Unlock()
+	g.goroutines.Wait()
+	g.cache.close()
+}
+
+// RegisterHandlers serves CopyFiles on mux.
+func (g *Gateway) RegisterHandlers(mux *link.Mux) { wire.CopyFiles.Handle(mux, g.copyFiles) }
+
+// startGoroutine runs a function that ends promptly once g.ctx is cancelled.
+func (g *Gateway) startGoroutine(run func()) {
+	g.closeMutex.RLock()
+	defer g.closeMutex.RUnlock()
+	if g.ctx.Err() != nil {
+		// Close may already be waiting, but the caller still relies on run to deliver its result.
+		go run()
+		return
+	}
+	g.goroutines.Go(run)
+}
+
+func (g *Gateway) startShards(directory *wire.Directory) {
+	g.shardsOnce.Do(func() {
+		shards := make([]*shard, directory.GetSettings().GetShardCount())
+		for index := range shards {
+			shards[index] = newShard(g, uint32(index))
+			g.startGoroutine(shards[index].watchDeletes)
+			g.startGoroutine(shards[index].reports.sendBatches)
+		}
+		g.shards.Store(&shards)
+	})
+}
+
+func (g *Gateway) listShards(ctx context.Context) ([]*shard, error) {
+	if shards := g.shards.Load(); shards != nil {
+		return *shards, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	directory, err := g.cluster.WaitForDirectory(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: no coordinator has sent the cluster directory: %w", ErrUnavailable, err)
+	}
+	g.startShards(directory)
+	return *g.shards.Load(), nil
+}
+
+func (g *Gateway) getFileShard(ctx context.Context, id crypt.FileID) (*shard, error) {
+	shards, err := g.listShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return shards[wire.GetFileShard(id, uint32(len(shards)))], nil
+}
+
+// Delete removes a reference, and the file with its last one. An empty reference is a delete by hash.
+func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte, reference []byte) (found bool, err error) {
+	id := g.key.ComputeFileID(sha256)
+	shard, err := g.getFileShard(ctx, id)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	answer, err := wire.DeleteFile.Call(ctx, shard.getLeader(), &wire.DeleteFileRequest{Shard: shard.index, FileId: id[:], Reference: reference})
+	switch {
+	case err == nil:
+		return answer.Found, nil
+	case link.GetCode(err) == link.CodeConflict:
+		return false, fmt.Errorf("%w: %w", ErrReferenced, err)
+	}
+	return false, fmt.Errorf("%w: shard %d did not confirm the delete: %w", ErrUnavailable, shard.index, err)
+}
+
+// ListCopies returns a file's ID and its copies on record.
+func (g *Gateway) ListCopies(ctx context.Context, sha256 [32]byte) (crypt.FileID, []*wire.Copy, error) {
+	id := g.key.ComputeFileID(sha256)
+	shard, err := g.getFileShard(ctx, id)
+	if err != nil {
+		return id, nil, err
+	}
+	answer, err := callLeader(ctx, shard, wire.ListCopies, &wire.LookupRequest{Shard: shard.index, FileId: id[:], Linearizable: true})
+	if err != nil {
+		return id, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if !answer.Found {
+		return id, nil, ErrNotFound
+	}
+	return id, answer.Copies, nil
+}
+
+// GetShardStatuses returns the status of every shard, by index.
+func (g *Gateway) GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error) {
+	shards, err := g.listShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]*wire.ShardStatus, len(shards))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, shard := range shards {
+		group.Go(func() (err error) {
+			statuses[index], err = callLeader(ctx, shard, wire.GetShardStatus, &wire.ShardRequest{Shard: shard.index})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return statuses, nil
+}
+
+// leaderError is a failed call to a shard's leader.
+type leaderError struct {
+	method string
+	shard  uint32
+	cause  error
+}
+
+func (e *leaderError) Error() string {
+	return fmt.Sprintf("%s on the leader of shard %d: %v", e.method, e.shard, e.cause)
+}
+
+func (e *leaderError) Unwrap() error { return e.cause }
+
+func callLeader[Request, Response any](ctx context.Context, shard *shard, method link.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	answer, err := method.Call(ctx, shard.getLeader(), request)
+	if err != nil {
+		return nil, &leaderError{method: method.Name, shard: shard.index, cause: err}
+	}
+	return answer, nil
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// notifyChannel wakes the receiver of a channel of capacity one without blocking.
+func notifyChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

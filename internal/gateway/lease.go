@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// watchTimeout exceeds the leader's one-second long poll.
+	watchTimeout          = 2500 * time.Millisecond
+	immediateWatchTimeout = time.Second
+	watchRetryInterval    = 100 * time.Millisecond
+	// maxTombstones bounds each of a shard's two generations of tombstones.
+	maxTombstones = 8192
+)
+
+// shard is a gateway's state for one catalog shard.
+type shard struct {
+	gateway *Gateway
+	index   uint32
+	reports *reportQueue
+
+	leaseExpiry atomic.Pointer[time.Time]
+	// cacheVersion increases when the shard's cached locations are all dropped.
+	cacheVersion atomic.Uint64
+	// isLeaderUnreachable is set while requests for a new lease fail.
+	isLeaderUnreachable atomic.Bool
+
+	// mutex orders cache fills with deletes.
+	mutex       sync.Mutex
+	epoch       uint32
+	deleteCount uint64
+	// Tombstones map recently deleted files to a delete count that includes their delete. They keep stale replicas
+	// and peers from reviving a file while the leader is unreachable.
+	tombstones, olderTombstones map[crypt.FileID]uint64
+	lookups                     map[lookupKey]*pendingLookup
+}
+
+func newShard(g *Gateway, index uint32) *shard {
+	s := &shard{gateway: g, index: index, tombstones: map[crypt.FileID]uint64{}, lookups: map[lookupKey]*pendingLookup{}}
+	s.reports = newReportQueue(s)
+	return s
+}
+
+func (s *shard) getLeader() link.Caller {
+	return s.gateway.cluster.GetLeader(wire.GetShardGroup(s.index))
+}
+
+// hasLease reports whether this gateway has applied every delete that the shard has acknowledged so far.
+func (s *shard) hasLease() bool {
+	expiry, now := s.leaseExpiry.Load(), time.Now()
+	// The monotonic clock runs while the process is stopped, but only the wall clock runs while the machine is suspended.
+	return expiry != nil && now.Before(*expiry) && now.UnixNano() < expiry.UnixNano()
+}
+
+func (g *Gateway) countLeases() (count int64) {
+	if shards := g.shards.Load(); shards != nil {
+		for _, shard := range *shards {
+			if shard.hasLease() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// watchDeletes applies the shard's deletes and renews the lease until the gateway closes.
+func (s *shard) watchDeletes() {
+	g, gatewayID := s.gateway, rand.Uint64()
+	for g.ctx.Err() == nil {
+		// Only this goroutine writes epoch and deleteCount.
+		request := &wire.WatchDeletesRequest{
+			Shard: s.index, GatewayId: gatewayID, Epoch: s.epoch, DeleteCount: s.deleteCount, Immediate: !s.hasLease(),
+		}
+		timeout := watchTimeout
+		if request.Immediate {
+			timeout = immediateWatchTimeout
+		}
+		ctx, cancel := context.WithTimeout(g.ctx, timeout)
+		sentAt := time.Now()
+		answer, err := wire.WatchDeletes.Call(ctx, s.getLeader(), request)
+		cancel()
+		if err == nil {
+			s.applyDeletes(answer)
+			expiry := sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond)
+			s.leaseExpiry.Store(&expiry)
+			if s.isLeaderUnreachable.Swap(false) {
+				g.logger.Info("shard leader is reachable", "shard", s.index)
+			}
+		} else if request.Immediate && g.ctx.Err() == nil && !s.isLeaderUnreachable.Swap(true) {
+			g.logger.Warn("shard leader is unreachable; reads bypass the cache", "shard", s.index, "error", err)
+		}
+		if err != nil || (answer.LeaseMs <= 0 && len(answer.FileIds) == 0) {
+			sleepFor(g.ctx, watchRetryInterval)
+		}
+	}
+}
+
+func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isNewHistory := answer.Epoch != s.epoch || answer.DeleteCount < s.deleteCount
+	if isNewHistory {
+		clear(s.tombstones)
+		s.olderTombstones = nil
+	}
+	shouldDropAll := answer.DropAll || isNewHistory
+	for _, encoded := range answer.FileIds {
+		id, err := crypt.ParseFileID(encoded)
+		if err != nil {
+			shouldDropAll = true
+			continue
+		}
+		s.gateway.cache.dropFile(id)
+		if len(s.tombstones) >= maxTombstones {
+			s.olderTombstones, s.tombstones = s.tombstones, map[crypt.FileID]uint64{}
+		}
+		s.tombstones[id] = answer.DeleteCount
+	}
+	if shouldDropAll {
+		s.cacheVersion.Add(1)
+	}
+	s.epoch, s.deleteCount = answer.Epoch, answer.DeleteCount
+}
+
+func (s *shard) getDeleteCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.deleteCount
+}
+
+// isDeletedSince reports whether a tombstone shows that a file was deleted after the shard's first deleteCount deletes.
+func (s *shard) isDeletedSince(id crypt.FileID, deleteCount uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.tombstones[id], s.olderTombstones[id]) > deleteCount
+}
+
+// clearTombstone records that a file existed after the shard's first deleteCount deletes.
+func (s *shard) clearTombstone(id crypt.FileID, deleteCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if max(s.tombstones[id], s.olderTombstones[id]) <= deleteCount {
+		delete(s.tombstones, id)
+		delete(s.olderTombstones, id)
+	}
+}
+
+// getCachedLocation returns a location that no applied delete has invalidated, or nil.
+func (s *shard) getCachedLocation(id crypt.FileID) *location {
+	if file := s.gateway.cache.getLocation(id); file != nil && file.cacheVersion == s.cacheVersion.Load() {
+		return file
+	}
+	return nil
+}
+
+// reflectsDeletes reports whether a catalog answer reflects every delete that this gateway has applied.
+// The caller holds s.mutex.
+func (s *shard) reflectsDeletes(file *location) bool {
+	return file.isFromCatalog && file.deleteCount >= s.deleteCount && file.cacheVersion == s.cacheVersion.Load()
+}
+
+// isCurrent reports whether a catalog answer reflects every delete that has been acknowledged so far.
+func (s *shard) isCurrent(file *location) bool {
+	if !s.hasLease() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reflectsDeletes(file)
+}
+
+// cacheLocation stores a location unless a delete may have overtaken it.
+func (s *shard) cacheLocation(file *location) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !file.isFromCatalog || s.reflectsDeletes(file) {
+		s.gateway.cache.putLocation(file)
+	}
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	maxQueuedSearches = 4096
+	maxLocateBatch    = 512
+	// locateCallsPerSecond limits a gateway's queries over all peers; minLocateInterval limits them for each peer.
+	locateCallsPerSecond = 20000
+	minLocateInterval    = 25 * time.Millisecond
+	maxLocateRounds      = 64
+	maxLocateCalls       = 512
+	locateCallTimeout    = time.Second
+	searchTimeout        = 5 * time.Second
+	// maxClaims bounds the peers that are heard about one file.
+	maxClaims = 128
+)
+
+// locator finds files by asking every online peer, for use when no coordinator answers.
+type locator struct {
+	gateway  *Gateway
+	searches chan *search
+}
+
+// search receives the claims about one file. The round closes claims when every peer has answered or timed out.
+type search struct {
+	id     crypt.FileID
+	claims chan claim
+}
+
+// claim is a peer's unverified statement that it has a file.
+type claim struct {
+	peerID, volumeID uint64
+	size             int64
+}
+
+func newLocator(g *Gateway) *locator {
+	return &locator{gateway: g, searches: make(chan *search, maxQueuedSearches)}
+}
+
+// locateFile returns a location whose size a chunk has authenticated, or nil.
+func (l *locator) locateFile(shard *shard, key lookupKey) *location {
+	ctx, cancel := context.WithTimeout(l.gateway.ctx, searchTimeout)
+	defer cancel()
+	cacheVersion := shard.cacheVersion.Load()
+	pending := &search{id: key.id, claims: make(chan claim, maxClaims)}
+	select {
+	case l.searches <- pending:
+	default:
+		return nil
+	}
+
+	var claims []claim
+	var verified *location
+	isComplete, checkedCount := false, 0
+	for ctx.Err() == nil && !isComplete && (verified == nil || key.mode == lookupFresh || len(pending.claims) > 0) {
+		// Take every claim that has arrived before checking any, so that one fetch can hedge across them.
+		if len(pending.claims) == 0 && verified == nil && checkedCount < len(claims) {
+			verified, checkedCount = l.verifyClaims(ctx, shard, key.id, claims[checkedCount:]), len(claims)
+			continue
+		}
+		select {
+		case next, ok := <-pending.claims:
+			if isComplete = !ok; ok {
+				claims = append(claims, next)
+			}
+		case <-ctx.Done():
+		}
+	}
+	if verified == nil {
+		if verified = l.verifyClaims(ctx, shard, key.id, claims[checkedCount:]); verified == nil {
+			return nil
+		}
+	}
+	file := buildClaimedLocation(shard, key.id, claims, claim{volumeID: verified.volumeID, size: verified.size})
+	file.cacheVersion = cacheVersion
+	return file
+}
+
+// buildClaimedLocation lists the peers that agree with model about the file's volume and size.
+func buildClaimedLocation(shard *shard, id crypt.FileID, claims []claim, model claim) *location {
+	file := &location{id: id, shard: shard, size: model.size, volumeID: model.volumeID, createdAt: time.Now()}
+	for _, other := range claims {
+		if other.volumeID == model.volumeID && other.size == model.size {
+			file.holders = append(file.holders, other.peerID)
+		}
+	}
+	file.recordedCount = len(file.holders)
+	return file
+}
+
+// verifyClaims reads the last chunk for each distinct claim. A chunk is bound to the file's size, so it opens only
+// under the true one.
+func (l *locator) verifyClaims(ctx context.Context, shard *shard, id crypt.FileID, claims []claim) *location {
+	for index, model := range claims {
+		if slices.ContainsFunc(claims[:index], func(c claim) bool { return c.volumeID == model.volumeID && c.size == model.size }) {
+			continue
+		}
+		file := buildClaimedLocation(shard, id, claims, model)
+		chunkCount := crypt.CountChunks(file.size)
+		if _, err := l.gateway.newFetcher(file).fetchSegment(ctx, chunkRange{chunkCount - 1, chunkCount}); err == nil {
+			return file
+		}
+	}
+	return nil
+}
+
+// runRounds starts one round for each batch of searches. Rounds overlap, so that silent peers do not delay the next.
+func (l *locator) runRounds() {
+	g := l.gateway
+	var rounds errgroup.Group
+	rounds.SetLimit(maxLocateRounds)
+	defer rounds.Wait() //nolint:errcheck // Rounds return no error.
+	for {
+		batch := map[crypt.FileID][]*search{}
+		select {
+		case first := <-l.searches:
+			batch[first.id] = []*search{first}
+		case <-g.ctx.Done():
+			return
+		}
+		for len(batch) < maxLocateBatch && len(l.searches) > 0 {
+			next := <-l.searches
+			batch[next.id] = append(batch[next.id], next)
+		}
+		peerIDs := slices.Clone(g.peers.ListOnlinePeers())
+		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
+		rounds.Go(func() error {
+			l.runRound(batch, peerIDs)
+			return nil
+		})
+		sleepFor(g.ctx, max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond))
+	}
+}
+
+func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
+	l.gateway.metrics.locateRounds.Inc()
+	request := &wire.LocateRequest{}
+	for id := range batch {
+		request.FileIds = append(request.FileIds, id[:])
+	}
+	var calls sync.WaitGroup
+	slots := make(chan struct{}, maxLocateCalls)
+	for _, peerID := range peerIDs {
+		slots <- struct{}{}
+		calls.Go(func() {
+			l.askPeer(peerID, request, batch)
+			<-slots
+		})
+	}
+	calls.Wait()
+	for _, searches := range batch {
+		for _, pending := range searches {
+			close(pending.claims)
+		}
+	}
+}
+
+func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[crypt.FileID][]*search) {
+	ctx, cancel := context.WithTimeout(l.gateway.ctx, locateCallTimeout)
+	defer cancel()
+	answer, err := wire.Locate.Call(ctx, l.gateway.peers.Route(peerID), request)
+	if err != nil {
+		return
+	}
+	isClaimed := map[crypt.FileID]bool{}
+	for _, located := range answer.Files {
+		id, idErr := crypt.ParseFileID(located.GetFile().GetFileId())
+		size, sizeErr := crypt.ComputePlainSize(located.GetFile().GetSealedSize())
+		if idErr != nil || sizeErr != nil || isClaimed[id] {
+			continue
+		}
+		isClaimed[id] = true
+		for _, pending := range batch[id] {
+			select {
+			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, size: size}:
+			default:
+			}
+		}
+	}
+}

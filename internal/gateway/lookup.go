@@ -1,0 +1,295 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// lookupHedgeDelay is the time after which a lookup asks one more replica.
+	lookupHedgeDelay = 30 * time.Millisecond
+	// A lookup waits confirmationTimeout for a current answer when it has an unconfirmed one, and lookupTimeout when
+	// it has none. The outage values apply once the leader is known to be unreachable.
+	confirmationTimeout       = 500 * time.Millisecond
+	outageConfirmationTimeout = 60 * time.Millisecond
+	lookupTimeout             = 2500 * time.Millisecond
+	outageLookupTimeout       = 400 * time.Millisecond
+
+	// A fetch refreshes an older location in the background. One with incomplete holders changes sooner.
+	locationRefreshAge           = time.Minute
+	incompleteLocationRefreshAge = 5 * time.Second
+)
+
+// location says where a file is. Only its atomic fields change.
+type location struct {
+	id                   crypt.FileID
+	shard                *shard
+	size                 int64
+	volumeID, generation uint64
+	// The first recordedCount holders are on record as having the file.
+	holders       []uint64
+	recordedCount int
+
+	// isFromCatalog is false for a location that peers reported.
+	isFromCatalog             bool
+	deleteCount, cacheVersion uint64
+	createdAt                 time.Time
+
+	// damagedHolders has a bit for each holder whose copy was missing or corrupt.
+	damagedHolders atomic.Uint64
+	isRefreshing   atomic.Bool
+}
+
+// resolution is the result of a lookup.
+type resolution struct {
+	file *location
+	// isConfirmed means that the file existed after the read began, so cached bytes may be used.
+	isConfirmed bool
+}
+
+// lookupMode says how much a lookup may rely on earlier answers.
+type lookupMode uint8
+
+const (
+	// lookupFast accepts any current answer, and during an outage the first holders that it finds.
+	lookupFast lookupMode = iota
+	// lookupFresh follows a failed fetch. It is linearizable, and during an outage asks every peer.
+	lookupFresh
+)
+
+type lookupKey struct {
+	id   crypt.FileID
+	mode lookupMode
+}
+
+type pendingLookup struct {
+	done   chan struct{}
+	result resolution
+	err    error
+}
+
+// resolveFile establishes that a file exists and where it is.
+func (g *Gateway) resolveFile(ctx context.Context, sha256 [32]byte) (resolution, error) {
+	id := g.cache.getFileID(&g.key, sha256)
+	shard, err := g.getFileShard(ctx, id)
+	if err != nil {
+		return resolution{}, err
+	}
+	// The lease is checked first: it vouches for the cache's state from now on, not for an entry read earlier.
+	if shard.hasLease() {
+		if file := shard.getCachedLocation(id); file != nil && file.isFromCatalog {
+			return resolution{file: file, isConfirmed: true}, nil
+		}
+	}
+	return shard.lookUpFile(ctx, lookupKey{id, lookupFast})
+}
+
+// lookUpFile coalesces lookups. One that began before the caller may predate an acknowledged upload or delete, so
+// its "not found" is never accepted, and its confirmation only while it is still current.
+func (s *shard) lookUpFile(ctx context.Context, key lookupKey) (resolution, error) {
+	for isFirst := true; ; isFirst = false {
+		pending, isNew := s.joinLookup(key)
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+			return resolution{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+		mayBeOutdated := isFirst && !isNew &&
+			(errors.Is(pending.err, ErrNotFound) || (pending.result.isConfirmed && !s.isCurrent(pending.result.file)))
+		if !mayBeOutdated {
+			return pending.result, pending.err
+		}
+	}
+}
+
+func (s *shard) joinLookup(key lookupKey) (pending *pendingLookup, isNew bool) {
+	s.mutex.Lock()
+	if pending = s.lookups[key]; pending != nil {
+		s.mutex.Unlock()
+		return pending, false
+	}
+	pending = &pendingLookup{done: make(chan struct{})}
+	s.lookups[key] = pending
+	s.mutex.Unlock()
+	s.gateway.startGoroutine(func() {
+		pending.result, pending.err = s.runLookup(key)
+		s.mutex.Lock()
+		delete(s.lookups, key)
+		s.mutex.Unlock()
+		close(pending.done)
+	})
+	return pending, true
+}
+
+// refreshIfOld picks up new holders without delaying a read.
+func (file *location) refreshIfOld() {
+	maxAge := locationRefreshAge
+	if file.recordedCount < len(file.holders) || file.damagedHolders.Load() != 0 {
+		maxAge = incompleteLocationRefreshAge
+	}
+	if time.Since(file.createdAt) > maxAge && file.isRefreshing.CompareAndSwap(false, true) {
+		file.shard.joinLookup(lookupKey{file.id, lookupFast})
+	}
+}
+
+// runLookup asks the catalog, and falls back to an unconfirmed location and then to the peers.
+func (s *shard) runLookup(key lookupKey) (resolution, error) {
+	g := s.gateway
+	g.metrics.lookups.Inc()
+	query := catalogQuery{shard: s, id: key.id, cacheVersion: s.cacheVersion.Load()}
+	if key.mode == lookupFast {
+		query.unconfirmed = s.getCachedLocation(key.id)
+	}
+	file, err := query.run(key.mode)
+	if err == nil {
+		s.clearTombstone(key.id, file.deleteCount)
+		s.cacheLocation(file)
+		return resolution{file: file, isConfirmed: true}, nil
+	}
+	if errors.Is(err, ErrNotFound) {
+		g.cache.dropFile(key.id)
+		return resolution{}, err
+	}
+	g.metrics.unconfirmedLookups.Inc()
+	if file = query.unconfirmed; file == nil && !s.isDeletedSince(key.id, 0) {
+		file = g.locator.locateFile(s, key)
+	}
+	if file == nil || s.isDeletedSince(key.id, file.deleteCount) {
+		return resolution{}, fmt.Errorf("%w: the catalog did not answer and no current copy was found: %w", ErrUnavailable, err)
+	}
+	s.cacheLocation(file)
+	return resolution{file: file}, nil
+}
+
+// catalogQuery is one lookup's requests to a shard's leader and replicas.
+type catalogQuery struct {
+	shard        *shard
+	id           crypt.FileID
+	cacheVersion uint64
+	// unconfirmed is the best location so far that may predate a delete.
+	unconfirmed *location
+
+	answers      chan lookupAnswer
+	pendingCount int
+	replicas     []link.Caller
+	replicaCount int
+}
+
+type lookupAnswer struct {
+	response                   *wire.LookupResponse
+	err                        error
+	isFromLeader, isLinearized bool
+}
+
+// run returns a current location, ErrNotFound, or the leader's failure.
+func (q *catalogQuery) run(mode lookupMode) (*location, error) {
+	s, startedAt := q.shard, time.Now()
+	ctx, cancel := context.WithCancel(s.gateway.ctx)
+	defer cancel()
+	q.answers = make(chan lookupAnswer)
+	isLinearized := mode == lookupFresh || !s.hasLease()
+	q.sendRequest(ctx, s.getLeader(), lookupAnswer{isFromLeader: true, isLinearized: isLinearized})
+	ticker := time.NewTicker(lookupHedgeDelay)
+	defer ticker.Stop()
+
+	failure := context.DeadlineExceeded
+	for q.pendingCount > 0 && time.Since(startedAt) < q.getTimeout() {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+			q.askNextReplica(ctx)
+		case answer := <-q.answers:
+			q.pendingCount--
+			file, err := q.parseAnswer(answer)
+			switch {
+			case errors.Is(err, ErrNotFound) && answer.isFromLeader:
+				return nil, err
+			case err != nil:
+				if answer.isFromLeader {
+					failure = err
+				}
+				q.askNextReplica(ctx)
+			case answer.isLinearized || (mode == lookupFast && s.isCurrent(file)):
+				return file, nil
+			default:
+				if q.unconfirmed == nil || file.deleteCount >= q.unconfirmed.deleteCount {
+					q.unconfirmed = file
+				}
+				if !isLinearized {
+					isLinearized = true
+					q.sendRequest(ctx, s.getLeader(), lookupAnswer{isFromLeader: true, isLinearized: true})
+				}
+			}
+		}
+	}
+	return nil, &leaderError{method: wire.Lookup.Name, shard: s.index, cause: failure}
+}
+
+func (q *catalogQuery) getTimeout() time.Duration {
+	isOutage := q.shard.isLeaderUnreachable.Load()
+	hasFallback := q.unconfirmed != nil && !q.shard.isDeletedSince(q.id, q.unconfirmed.deleteCount)
+	switch {
+	case hasFallback && isOutage:
+		return outageConfirmationTimeout
+	case hasFallback:
+		return confirmationTimeout
+	case isOutage:
+		return outageLookupTimeout
+	}
+	return lookupTimeout
+}
+
+// sendRequest delivers answer, completed with the call's result, to q.answers.
+func (q *catalogQuery) sendRequest(ctx context.Context, caller link.Caller, answer lookupAnswer) {
+	q.pendingCount++
+	request := &wire.LookupRequest{Shard: q.shard.index, FileId: q.id[:], Linearizable: answer.isLinearized}
+	q.shard.gateway.startGoroutine(func() {
+		answer.response, answer.err = wire.Lookup.Call(ctx, caller, request)
+		select {
+		case q.answers <- answer:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// askNextReplica asks the presumed leader last: without a quorum it still reports the files that it has.
+func (q *catalogQuery) askNextReplica(ctx context.Context) {
+	g := q.shard.gateway
+	if q.replicas == nil {
+		q.replicas = g.cluster.ListReplicas(wire.GetShardGroup(q.shard.index))
+	}
+	if q.replicaCount < len(q.replicas) {
+		q.replicaCount++
+		g.metrics.lookupHedges.Inc()
+		q.sendRequest(ctx, q.replicas[q.replicaCount%len(q.replicas)], lookupAnswer{})
+	}
+}
+
+func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
+	if answer.err != nil {
+		return nil, answer.err
+	}
+	response := answer.response
+	if !response.Found {
+		return nil, ErrNotFound
+	}
+	size, err := crypt.ComputePlainSize(response.File.GetSealedSize())
+	if err != nil {
+		return nil, err
+	}
+	holders := slices.Concat(response.PeerIds, response.OtherPeerIds)
+	return &location{
+		id: q.id, shard: q.shard, size: size, volumeID: response.VolumeId, generation: response.File.GetGeneration(),
+		holders: holders, recordedCount: len(response.PeerIds),
+		isFromCatalog: true, deleteCount: response.DeleteCount, cacheVersion: q.cacheVersion, createdAt: time.Now(),
+	}, nil
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"sync/atomic"
+)
+
+// initialBodyBytes is the first buffer for a body of unknown length.
+const initialBodyBytes = 32 << 10
+
+// Upload is a received body. The caller closes it, and may do so as soon as Store returns.
+type Upload struct {
+	SHA256 [32]byte
+	Size   int64
+
+	gateway *Gateway
+	// The bytes are in data or in spooled.
+	data          []byte
+	spooled       *spoolFile
+	reservedBytes int64
+	// referenceCount counts the caller and the writes in progress.
+	referenceCount atomic.Int64
+	isClosed       atomic.Bool
+}
+
+// Close releases the caller's reference. The data remains until the background writes end.
+func (u *Upload) Close() {
+	if !u.isClosed.Swap(true) {
+		u.releaseReference()
+	}
+}
+
+func (u *Upload) releaseReference() {
+	if u.referenceCount.Add(-1) > 0 {
+		return
+	}
+	u.releaseMemory()
+	if u.spooled != nil {
+		u.spooled.remove()
+	}
+}
+
+func (u *Upload) releaseMemory() {
+	u.gateway.uploadMemory.release(u.reservedBytes)
+	u.data, u.reservedBytes = nil, 0
+}
+
+// Receive reads and hashes a body. sizeHint is its exact length, or -1 if that is unknown.
+func (g *Gateway) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Upload, error) {
+	upload := &Upload{gateway: g}
+	upload.referenceCount.Store(1)
+	if err := upload.readBody(ctx, body, sizeHint); err != nil {
+		upload.Close()
+		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		return nil, err
+	}
+	return upload, nil
+}
+
+func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) error {
+	maxFileBytes := u.gateway.maxFileBytes
+	if sizeHint > maxFileBytes {
+		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, maxFileBytes)
+	}
+	digest := sha256.New()
+	var spoolBuffer []byte
+	for {
+		if u.spooled == nil && len(u.data) == cap(u.data) && !u.growBuffer(sizeHint) {
+			if err := u.moveToSpool(sizeHint); err != nil {
+				return err
+			}
+			spoolBuffer = make([]byte, spoolCopyBytes)
+		}
+		buffer := spoolBuffer
+		if u.spooled == nil {
+			buffer = u.data[len(u.data):cap(u.data)]
+		}
+		count, readErr := body.Read(buffer)
+		if err := u.acceptBytes(digest, buffer[:count]); err != nil {
+			return err
+		}
+		isComplete := readErr == io.EOF //nolint:errorlint // Readers return io.EOF itself; a wrapped one is a failure.
+		switch {
+		case sizeHint >= 0 && (u.Size > sizeHint || (isComplete && u.Size < sizeHint)):
+			return fmt.Errorf("%w: received %d bytes; expected %d", ErrIncompleteBody, u.Size, sizeHint)
+		case isComplete:
+			digest.Sum(u.SHA256[:0])
+			return nil
+		case readErr != nil || ctx.Err() != nil:
+			return fmt.Errorf("%w: after %d bytes: %w", ErrIncompleteBody, u.Size, errors.Join(readErr, ctx.Err()))
+		}
+	}
+}
+
+// growBuffer returns false when the body belongs in the spool.
+func (u *Upload) growBuffer(sizeHint int64) bool {
+	// The extra byte lets the reader report the end of the body.
+	capacity := sizeHint + 1
+	if sizeHint < 0 {
+		capacity = max(2*u.Size, initialBodyBytes)
+	}
+	// The reservation covers the plaintext and its sealed parts.
+	if capacity > maxBufferedBytes+1 || !u.gateway.uploadMemory.tryAcquire(2*capacity-u.reservedBytes) {
+		return false
+	}
+	u.reservedBytes = 2 * capacity
+	u.data = slices.Grow(u.data, int(capacity)-len(u.data))[:len(u.data):capacity]
+	return true
+}
+
+func (u *Upload) moveToSpool(sizeHint int64) (err error) {
+	if u.spooled, err = u.gateway.spool.createFile(sizeHint); err != nil {
+		return err
+	}
+	defer u.releaseMemory()
+	return u.spooled.appendBytes(u.data)
+}
+
+func (u *Upload) acceptBytes(digest hash.Hash, data []byte) error {
+	if u.Size += int64(len(data)); u.Size > u.gateway.maxFileBytes {
+		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
+	}
+	digest.Write(data)
+	if u.spooled != nil {
+		return u.spooled.appendBytes(data)
+	}
+	u.data = u.data[:u.Size]
+	return nil
+}

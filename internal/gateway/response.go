@@ -1,0 +1,226 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"sync"
+	"sync/atomic"
+)
+
+// segmentWindow is the number of segments that one response fetches at a time.
+const segmentWindow = 4
+
+// responseKey identifies reads that can share a fetch. It includes the number of holders so that a read that knows
+// of a new holder does not depend on a fetch that does not.
+type responseKey struct {
+	sha256               [32]byte
+	offset, length       int64
+	volumeID, generation uint64
+	holderCount          int
+	isConfirmed          bool
+}
+
+type responseTable struct {
+	mutex   sync.Mutex
+	entries map[responseKey]*response
+}
+
+// response is the bytes of one range, shared by its readers. Its results are immutable once done is closed.
+type response struct {
+	key    responseKey
+	file   *location
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// readerCount and isBuilt are guarded by the table's mutex.
+	readerCount int
+	isBuilt     bool
+
+	err           error
+	segments      []*segment
+	spooled       *spoolFile
+	reservedBytes int64
+	hasFetched    atomic.Bool
+}
+
+// joinResponse returns the shared response for a range, and starts it if necessary. The fetch runs until its last
+// reader leaves, whichever reader started it.
+func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, offset, length int64) *response {
+	file, table := resolved.file, &g.responses
+	key := responseKey{sha256, offset, length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed}
+	table.mutex.Lock()
+	if shared := table.entries[key]; shared != nil {
+		shared.readerCount++
+		table.mutex.Unlock()
+		g.metrics.coalescedReads.Inc()
+		return shared
+	}
+	ctx, cancel := context.WithCancel(g.ctx)
+	shared := &response{key: key, file: file, cancel: cancel, done: make(chan struct{}), readerCount: 1}
+	table.entries[key] = shared
+	table.mutex.Unlock()
+
+	g.startGoroutine(func() {
+		shared.err = g.buildResponse(ctx, shared)
+		cancel()
+		table.mutex.Lock()
+		shared.isBuilt = true
+		isAbandoned := shared.readerCount == 0
+		// Later readers may share a finished response under the same conditions as the cache.
+		if shared.err != nil || g.cache == nil || !key.isConfirmed {
+			table.removeEntry(shared)
+		}
+		table.mutex.Unlock()
+		if isAbandoned {
+			g.freeResponse(shared)
+		}
+		close(shared.done)
+	})
+	return shared
+}
+
+// removeEntry keeps a newer response with the same key. The caller holds the mutex.
+func (t *responseTable) removeEntry(shared *response) {
+	if t.entries[shared.key] == shared {
+		delete(t.entries, shared.key)
+	}
+}
+
+func (g *Gateway) releaseResponse(shared *response) {
+	table := &g.responses
+	table.mutex.Lock()
+	shared.readerCount--
+	isUnused, isBuilt := shared.readerCount == 0, shared.isBuilt
+	if isUnused {
+		table.removeEntry(shared)
+	}
+	table.mutex.Unlock()
+	if isUnused && isBuilt {
+		g.freeResponse(shared)
+	} else if isUnused {
+		shared.cancel()
+	}
+}
+
+func (g *Gateway) freeResponse(shared *response) {
+	g.responseMemory.release(shared.reservedBytes)
+	if shared.spooled != nil {
+		shared.spooled.remove()
+	}
+}
+
+// buildResponse collects the response's segments in memory or in a spool file, and checks a whole file's hash.
+func (g *Gateway) buildResponse(ctx context.Context, shared *response) (err error) {
+	key, file := shared.key, shared.file
+	chunks := coverBytes(key.offset, key.length)
+	if size := chunks.getPlainLength(file.size); key.length <= maxBufferedBytes && g.responseMemory.tryAcquire(size) {
+		shared.reservedBytes = size
+	} else if shared.spooled, err = g.spool.createFile(key.length); err != nil {
+		return err
+	}
+	var digest hash.Hash
+	if key.length == file.size {
+		digest = sha256.New()
+	}
+	err = g.streamSegments(ctx, shared, chunks, func(next *segment) error {
+		if digest != nil {
+			digest.Write(next.data)
+		}
+		if shared.spooled != nil {
+			return shared.spooled.appendBytes(next.sliceBytes(key.offset, key.length))
+		}
+		shared.segments = append(shared.segments, next)
+		return nil
+	})
+	if err != nil || digest == nil {
+		return err
+	}
+	if actual := [32]byte(digest.Sum(nil)); actual != key.sha256 {
+		g.cache.dropFile(file.id)
+		g.logger.Error("authenticated chunks have the wrong content hash", "file_id", file.id.String())
+		return fmt.Errorf("%w: the stored content has SHA-256 %x; expected %x", ErrUnavailable, actual, key.sha256)
+	}
+	for _, verified := range shared.segments {
+		verified.isHashed.Store(true)
+	}
+	return nil
+}
+
+// pendingSegment is a segment in a response's window.
+type pendingSegment struct {
+	done        chan struct{}
+	segment     *segment
+	err         error
+	bufferBytes int64
+}
+
+// streamSegments passes the segments that cover chunks to consume, in order, and fetches a window of them ahead.
+func (g *Gateway) streamSegments(ctx context.Context, shared *response, chunks chunkRange, consume func(*segment) error) error {
+	file, fetcher := shared.file, g.newFetcher(shared.file)
+	loadSegment := func(ctx context.Context, chunks chunkRange) (*segment, error) {
+		if shared.key.isConfirmed {
+			if cached := g.cache.getSegment(file, chunks); cached != nil {
+				return cached, nil
+			}
+		}
+		shared.hasFetched.Store(true)
+		fetched, err := fetcher.fetchSegment(ctx, chunks)
+		if err == nil {
+			g.cache.putSegment(file.id, fetched, shared.key.length)
+		}
+		return fetched, err
+	}
+	if chunks.getPrefix(segmentChunks) == chunks && shared.spooled == nil {
+		only, err := loadSegment(ctx, chunks)
+		if err != nil {
+			return err
+		}
+		return consume(only)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var window []*pendingSegment
+	var err error
+	for len(window) > 0 || (err == nil && chunks.first < chunks.end) {
+		if err == nil && chunks.first < chunks.end && len(window) < segmentWindow {
+			next, pending := chunks.getPrefix(segmentChunks), &pendingSegment{done: make(chan struct{})}
+			if shared.spooled != nil {
+				pending.bufferBytes = next.getPlainLength(file.size)
+			}
+			// Only a response that holds no buffer waits for one, so responses cannot deadlock.
+			isAdmitted := pending.bufferBytes == 0 || g.fetchBuffers.TryAcquire(pending.bufferBytes)
+			if !isAdmitted && len(window) == 0 {
+				if err := g.fetchBuffers.Acquire(ctx, pending.bufferBytes); err != nil {
+					return fmt.Errorf("%w: %w", ErrUnavailable, err)
+				}
+				isAdmitted = true
+			}
+			if isAdmitted {
+				chunks.first, window = next.end, append(window, pending)
+				g.startGoroutine(func() {
+					pending.segment, pending.err = loadSegment(ctx, next)
+					close(pending.done)
+				})
+				continue
+			}
+		}
+		oldest := window[0]
+		window[0], window = nil, window[1:]
+		<-oldest.done
+		if err == nil {
+			if err = oldest.err; err == nil {
+				err = consume(oldest.segment)
+			}
+		}
+		if oldest.bufferBytes > 0 {
+			g.fetchBuffers.Release(oldest.bufferBytes)
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	return err
+}

@@ -1,0 +1,394 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// maxUploadRestarts bounds the new starts after an aborted generation; maxTargetRounds the requests for replacements.
+	maxUploadRestarts = 3
+	maxTargetRounds   = 4
+	// A target is stalled when its probes are unanswered for targetSilenceTimeout, or no part finishes within
+	// writeStallTimeout. Replacing it uses up a spare slot, so both are longer than a read's limits.
+	targetSilenceTimeout = 600 * time.Millisecond
+	writeStallTimeout    = 5 * time.Second
+	targetCheckInterval  = 100 * time.Millisecond
+	// maxBackgroundUploads bounds the acknowledged uploads with writes in progress. The leader completes the others.
+	maxBackgroundUploads = 4096
+)
+
+// errGenerationChanged means that the upload's generation was aborted or deleted, so its copies count for nothing.
+var errGenerationChanged = link.Errorf(link.CodeAborted, "the upload's generation was replaced")
+
+// Store writes an upload to peers and commits it with a reference, which is empty for an upload by hash.
+// created is false if the content was already stored.
+func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (created bool, err error) {
+	if upload.isClosed.Load() {
+		return false, errors.New("upload is closed")
+	}
+	startedAt, id := time.Now(), g.key.ComputeFileID(upload.SHA256)
+	shard, err := g.getFileShard(ctx, id)
+	if err == nil {
+		sealer := newSealer(upload, id)
+		for range 1 + maxUploadRestarts {
+			session := &uploadSession{gateway: g, shard: shard, id: id, sealer: sealer, changed: make(chan struct{}, 1)}
+			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
+				break
+			}
+		}
+	}
+	if err != nil {
+		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		// The cause is flattened so that the error matches ErrRefused alone.
+		return false, fmt.Errorf("%w: %s", ErrRefused, err.Error())
+	}
+	result := "known"
+	if created {
+		result = "created"
+	}
+	g.metrics.uploads.WithLabelValues(result).Inc()
+	g.metrics.uploadSeconds.Observe(time.Since(startedAt).Seconds())
+	return created, nil
+}
+
+// uploadSession writes one generation. One goroutine at a time owns it: first Store's, then the background one.
+type uploadSession struct {
+	gateway *Gateway
+	shard   *shard
+	id      crypt.FileID
+	sealer  *sealer
+
+	// volumeID and file are set by the first BeginUpload.
+	volumeID uint64
+	file     *wire.FileEntry
+	rule     spread
+	targets  []*uploadTarget
+	// failedPeerIDs lists the targets that the leader was told to replace.
+	failedPeerIDs []uint64
+
+	// transferContext outlives Store's context once the upload is acknowledged.
+	transferContext context.Context
+	transfers       sync.WaitGroup
+	changed         chan struct{}
+	renewedAt       time.Time
+	isAborted       atomic.Bool
+}
+
+type targetState = int32
+
+const (
+	targetIdle targetState = iota
+	targetRunning
+	targetSynced
+	targetFailed
+)
+
+type uploadTarget struct {
+	peer                 *peerState
+	placement            uint32
+	hasCopy              bool
+	group, zone, network int32
+	startedAt            time.Time
+	// isRecorded means that the leader has been told of the synced copy.
+	isRecorded bool
+
+	state atomic.Int32
+	// err is set before state becomes targetFailed.
+	err              error
+	progressDeadline atomic.Pointer[time.Time]
+}
+
+func (t *uploadTarget) expectProgress(timeout time.Duration) {
+	deadline := time.Now().Add(timeout)
+	t.progressDeadline.Store(&deadline)
+}
+
+func (t *uploadTarget) isStalled(now time.Time) bool {
+	return now.After(*t.progressDeadline.Load()) ||
+		t.peer.checkSilence(now, t.startedAt) > max(targetSilenceTimeout, 2*t.peer.scheduler.getProbeDelay())
+}
+
+// spread counts distinct churn groups, time zones and networks.
+type spread struct{ groupCount, zoneCount, networkCount int }
+
+func measureSpread(targets []*uploadTarget) spread {
+	countDistinct := func(getFactor func(*uploadTarget) int32) (count int) {
+		for index, target := range targets {
+			if !slices.ContainsFunc(targets[:index], func(other *uploadTarget) bool { return getFactor(other) == getFactor(target) }) {
+				count++
+			}
+		}
+		return count
+	}
+	return spread{
+		groupCount:   countDistinct(func(t *uploadTarget) int32 { return t.group }),
+		zoneCount:    countDistinct(func(t *uploadTarget) int32 { return t.zone }),
+		networkCount: countDistinct(func(t *uploadTarget) int32 { return t.network }),
+	}
+}
+
+// countDeficit returns zero if targets meet the rule.
+func (rule spread) countDeficit(targets []*uploadTarget) int {
+	actual := measureSpread(targets)
+	return max(rule.groupCount-actual.groupCount, 0) + max(rule.zoneCount-actual.zoneCount, 0) + max(rule.networkCount-actual.networkCount, 0)
+}
+
+func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool, err error) {
+	g, upload := s.gateway, s.sealer.upload
+	var cancel context.CancelFunc
+	s.transferContext, cancel = context.WithCancel(g.ctx)
+	upload.referenceCount.Add(1)
+	finish := func() {
+		cancel()
+		s.transfers.Wait()
+		upload.releaseReference()
+	}
+	if created, err = s.writeAndCommit(ctx, reference); err != nil {
+		finish()
+		return false, err
+	}
+	if !s.reportSyncedTargets() {
+		finish()
+	} else if g.backgroundUploads.tryAcquire(1) {
+		g.startGoroutine(func() {
+			s.awaitRemainingTargets()
+			finish()
+			g.backgroundUploads.release(1)
+		})
+	} else {
+		g.metrics.abandonedWrites.Inc()
+		finish()
+	}
+	return created, nil
+}
+
+func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
+	if err := s.requestTargets(ctx); err != nil {
+		return false, err
+	}
+	synced, err := s.awaitRule(ctx)
+	if err != nil {
+		return false, err
+	}
+	request := &wire.CommitUploadRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation, Reference: reference}
+	for _, target := range synced {
+		request.Placements = append(request.Placements, target.placement)
+		target.isRecorded = true
+	}
+	deleteCount := s.shard.getDeleteCount()
+	answer, err := callLeader(ctx, s.shard, wire.CommitUpload, request)
+	if err != nil {
+		return false, err
+	}
+	s.shard.clearTombstone(s.id, deleteCount)
+	return answer.Created, nil
+}
+
+// requestTargets calls BeginUpload and adds the targets that are new. New content is written to all of them at once.
+func (s *uploadSession) requestTargets(ctx context.Context) error {
+	sealedSize := crypt.ComputeSealedSize(s.sealer.upload.Size)
+	answer, err := callLeader(ctx, s.shard, wire.BeginUpload,
+		&wire.BeginUploadRequest{Shard: s.shard.index, FileId: s.id[:], SealedSize: sealedSize, FailedPeerIds: s.failedPeerIDs})
+	if err != nil {
+		return err
+	}
+	if s.file == nil {
+		s.volumeID, s.file = answer.VolumeId, &wire.FileEntry{FileId: s.id[:], Generation: answer.Generation, SealedSize: sealedSize}
+	} else if answer.VolumeId != s.volumeID || answer.Generation != s.file.Generation {
+		return errGenerationChanged
+	}
+	s.renewedAt = time.Now()
+	s.rule = spread{wire.AcknowledgementGroups, int(answer.ZoneCount), int(answer.NetworkCount)}
+	for _, offered := range answer.Targets {
+		index := slices.IndexFunc(s.targets, func(t *uploadTarget) bool { return t.peer.id == offered.PeerId })
+		if index < 0 {
+			index, s.targets = len(s.targets), append(s.targets, nil)
+		}
+		// A new placement number supersedes the peer's earlier one, so that no peer counts twice.
+		if s.targets[index] == nil || s.targets[index].placement != offered.Placement {
+			s.targets[index] = &uploadTarget{peer: s.gateway.scheduler.getPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
+		}
+		target := s.targets[index]
+		target.group, target.zone, target.network = offered.Group, offered.Zone, offered.Network
+		if !answer.Known && !target.hasCopy && target.state.Load() == targetIdle {
+			s.startTarget(target)
+		}
+	}
+	return nil
+}
+
+func (s *uploadSession) startTarget(target *uploadTarget) {
+	target.startedAt = time.Now()
+	target.expectProgress(writeStallTimeout)
+	target.state.Store(targetRunning)
+	s.transfers.Go(func() {
+		if target.err = s.establishCopy(s.transferContext, target); target.err != nil {
+			target.state.Store(targetFailed)
+		} else {
+			target.state.Store(targetSynced)
+		}
+		notifyChannel(s.changed)
+	})
+}
+
+// targetStatus partitions the started targets at one instant.
+type targetStatus struct{ synced, healthy, stalled, failed []*uploadTarget }
+
+func (s *uploadSession) classifyTargets() (status targetStatus) {
+	now := time.Now()
+	for _, target := range s.targets {
+		switch state := target.state.Load(); {
+		case state == targetSynced:
+			status.synced = append(status.synced, target)
+		case state == targetFailed:
+			status.failed = append(status.failed, target)
+		case state == targetRunning && target.isStalled(now):
+			status.stalled = append(status.stalled, target)
+		case state == targetRunning:
+			status.healthy = append(status.healthy, target)
+		}
+	}
+	return status
+}
+
+// awaitRule returns the synced targets once they meet the acknowledgement rule.
+func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) {
+	ticker := time.NewTicker(targetCheckInterval)
+	defer ticker.Stop()
+	var refusal error
+	for roundCount := 1; ; {
+		status := s.classifyTargets()
+		if s.rule.countDeficit(status.synced) == 0 {
+			return status.synced, nil
+		}
+		if s.isAborted.Load() {
+			return nil, errGenerationChanged
+		}
+		if expected := s.startNeededTargets(slices.Concat(status.synced, status.healthy)); s.rule.countDeficit(expected) > 0 {
+			if roundCount < maxTargetRounds && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
+				roundCount++
+				if refusal = s.requestTargets(ctx); link.GetCode(refusal) == link.CodeAborted {
+					return nil, refusal
+				}
+				continue
+			}
+			// Without replacements, stalled targets may still finish before their timeouts.
+			if s.rule.countDeficit(slices.Concat(expected, status.stalled)) > 0 {
+				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
+			}
+		}
+		s.renewIfDue()
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-s.changed:
+		case <-ticker.C:
+		}
+	}
+}
+
+// startNeededTargets starts idle targets until those expected to sync meet the rule, and returns those. It prefers
+// verifying to writing, and responsive peers to others.
+func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTarget {
+	for deficit := s.rule.countDeficit(expected); deficit > 0; deficit = s.rule.countDeficit(expected) {
+		var best *uploadTarget
+		var bestRank []int64
+		for _, target := range s.targets {
+			if target.state.Load() != targetIdle {
+				continue
+			}
+			remaining := s.rule.countDeficit(append(expected, target))
+			if remaining == deficit {
+				continue
+			}
+			predicted := target.peer.estimateFetch(time.Now(), s.file.SealedSize)
+			rank := []int64{1, int64(predicted.tier), int64(remaining), int64(convertSeconds(predicted.cost))}
+			if target.hasCopy {
+				rank[0] = 0
+			}
+			if best == nil || slices.Compare(rank, bestRank) < 0 {
+				best, bestRank = target, rank
+			}
+		}
+		if best == nil {
+			break
+		}
+		s.startTarget(best)
+		expected = append(expected, best)
+	}
+	return expected
+}
+
+// addFailedPeers reports whether any of the targets was not yet listed.
+func (s *uploadSession) addFailedPeers(targets []*uploadTarget) bool {
+	previousCount := len(s.failedPeerIDs)
+	for _, target := range targets {
+		if !slices.Contains(s.failedPeerIDs, target.peer.id) {
+			s.failedPeerIDs = append(s.failedPeerIDs, target.peer.id)
+		}
+	}
+	return len(s.failedPeerIDs) > previousCount
+}
+
+func (s *uploadSession) describeRefusal(status targetStatus, remaining []*uploadTarget, refusal error) error {
+	actual := measureSpread(remaining)
+	message := fmt.Sprintf("the remaining targets span %d churn groups, %d time zones and %d networks; expected %d, %d and %d",
+		actual.groupCount, actual.zoneCount, actual.networkCount, s.rule.groupCount, s.rule.zoneCount, s.rule.networkCount)
+	if len(status.failed) > 0 {
+		message += fmt.Sprintf("; %d targets failed, such as %v", len(status.failed), status.failed[0].err)
+	}
+	if refusal != nil {
+		message += "; " + refusal.Error()
+	}
+	return errors.New(message)
+}
+
+func (s *uploadSession) renewIfDue() {
+	if time.Since(s.renewedAt) < wire.UploadRenewInterval {
+		return
+	}
+	s.renewedAt = time.Now()
+	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
+	s.transfers.Go(func() {
+		if _, err := callLeader(s.transferContext, s.shard, wire.RenewUpload, request); link.GetCode(err) == link.CodeAborted {
+			s.isAborted.Store(true)
+		}
+	})
+}
+
+// reportSyncedTargets reports the copies that were synced after the commit, and returns whether any write remains.
+func (s *uploadSession) reportSyncedTargets() (isWriting bool) {
+	for _, target := range s.targets {
+		switch state := target.state.Load(); {
+		case state == targetSynced && !target.isRecorded:
+			target.isRecorded = true
+			s.shard.reports.addReport(wire.CopyReport_KIND_STORED, copyKey{s.volumeID, s.file.Generation, target.peer.id}, target.placement)
+		case state == targetRunning:
+			isWriting = true
+		}
+	}
+	return isWriting
+}
+
+// awaitRemainingTargets ends because each part has a timeout and Close cancels the transfers.
+func (s *uploadSession) awaitRemainingTargets() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for s.reportSyncedTargets() {
+		s.renewIfDue()
+		select {
+		case <-s.changed:
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// partWindow is the number of parts of one file that are in flight to or from one peer.
+	partWindow = 3
+	// partTimeout bounds one append to a peer that still answers probes.
+	partTimeout = 30 * time.Second
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	partBuffers     = sync.Pool{New: func() any { return new([wire.PartSize]byte) }}
+)
+
+// sealedPart is the payload of one append.
+type sealedPart struct {
+	data   []byte
+	crc32c uint32
+}
+
+func newSealedPart(data []byte) sealedPart {
+	return sealedPart{data: data, crc32c: crc32.Checksum(data, castagnoliTable)}
+}
+
+// sealer encrypts an upload's parts. Those of an upload in memory are sealed once for all targets; those of a spooled
+// one are sealed for each target, so that targets progress independently in bounded memory.
+type sealer struct {
+	upload *Upload
+	cipher *crypt.FileCipher
+	parts  []func() sealedPart
+}
+
+func newSealer(upload *Upload, id crypt.FileID) *sealer {
+	s := &sealer{upload: upload, cipher: upload.gateway.key.NewFileCipher(id, upload.Size)}
+	if upload.spooled == nil {
+		for index := range countSegments(upload.Size) {
+			s.parts = append(s.parts, sync.OnceValue(func() sealedPart {
+				return newSealedPart(s.cipher.Seal(nil, sliceChunk(upload.data, index, segmentBytes), index*segmentChunks))
+			}))
+		}
+	}
+	return s
+}
+
+// usePart passes a part to use, which must not retain it.
+func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) error) error {
+	if s.upload.spooled == nil {
+		return use(s.parts[index]())
+	}
+	buffers := s.upload.gateway.writeBuffers
+	if err := buffers.Acquire(ctx, wire.PartSize); err != nil {
+		return err
+	}
+	defer buffers.Release(wire.PartSize)
+	chunks := getSegmentChunks(index, s.upload.Size)
+	plainBuffer, sealedBuffer := partBuffers.Get().(*[wire.PartSize]byte), partBuffers.Get().(*[wire.PartSize]byte)
+	defer partBuffers.Put(sealedBuffer)
+	plain := plainBuffer[:chunks.getPlainLength(s.upload.Size)]
+	if _, err := s.upload.spooled.file.ReadAt(plain, chunks.getPlainOffset()); err != nil {
+		return fmt.Errorf("read spool file: %w", err)
+	}
+	part := newSealedPart(s.cipher.Seal(sealedBuffer[:0], plain, chunks.first))
+	partBuffers.Put(plainBuffer)
+	return use(part)
+}
+
+// transferParts calls transfer for each part of a file, partWindow at a time, until one fails.
+func transferParts(ctx context.Context, fileSize int64, transfer func(ctx context.Context, index int64) error) error {
+	partCount := countSegments(fileSize)
+	if partCount == 1 {
+		return transfer(ctx, 0)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var nextIndex atomic.Int64
+	for range min(partWindow, partCount) {
+		group.Go(func() error {
+			for index := nextIndex.Add(1) - 1; index < partCount; index = nextIndex.Add(1) - 1 {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := transfer(ctx, index); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// copyWriter appends one file's parts to one peer.
+type copyWriter struct {
+	peer                   *peerState
+	volumeID, writerID     uint64
+	placement              uint32
+	file                   *wire.FileEntry
+	isStaged, isBackground bool
+	isSynced               atomic.Bool
+}
+
+func newCopyWriter(peer *peerState, volumeID uint64, placement uint32, file *wire.FileEntry) *copyWriter {
+	return &copyWriter{peer: peer, volumeID: volumeID, writerID: rand.Uint64(), placement: placement, file: file}
+}
+
+func (w *copyWriter) appendPart(ctx context.Context, index int64, part sealedPart) error {
+	request := &wire.AppendRequest{
+		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID,
+		Offset: index * wire.PartSize, PayloadCrc32C: part.crc32c, Staged: w.isStaged,
+	}
+	timeout := partTimeout
+	if w.isBackground {
+		timeout = backgroundPartTimeout
+	}
+	return w.peer.guardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) error {
+		if w.isBackground {
+			caller = link.WithBackground(caller)
+		}
+		answer, _, err := wire.Append.CallWithPayload(ctx, caller, request, part.data)
+		if err == nil && answer.Complete {
+			w.isSynced.Store(true)
+		}
+		return err
+	})
+}
+
+// checkSynced is called after every part was appended.
+func (w *copyWriter) checkSynced() error {
+	if !w.isSynced.Load() {
+		return fmt.Errorf("peer %016x accepted every part but did not confirm the file", w.peer.id)
+	}
+	return nil
+}
+
+// writeCopy sends the upload to a target and returns once the target has synced it.
+func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) error {
+	writer := newCopyWriter(target.peer, s.volumeID, target.placement, s.file)
+	target.expectProgress(writeStallTimeout)
+	err := transferParts(ctx, s.sealer.upload.Size, func(ctx context.Context, index int64) error {
+		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
+			if err := writer.appendPart(ctx, index, part); err != nil {
+				return err
+			}
+			target.expectProgress(writeStallTimeout)
+			s.gateway.metrics.writtenBytes.Add(float64(len(part.data)))
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return writer.checkSynced()
+}
+
+// verifyCopy compares a target's copy with the upload. Sealing is deterministic, so the ciphertexts are equal.
+func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) error {
+	expected := target.peer.estimateFetch(time.Now(), min(s.file.SealedSize, partWindow*wire.PartSize)).duration
+	stallTimeout := writeStallTimeout + 2*expected
+	target.expectProgress(stallTimeout)
+	return transferParts(ctx, s.sealer.upload.Size, func(ctx context.Context, index int64) error {
+		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
+			request := &wire.ReadRequest{VolumeId: s.volumeID, FileId: s.file.FileId, Offset: index * wire.PartSize, Length: int64(len(part.data))}
+			target.peer.addOutstandingBytes(request.Length)
+			defer target.peer.addOutstandingBytes(-request.Length)
+			return target.peer.guardCall(ctx, partTimeout+stallTimeout, func(ctx context.Context, caller link.Caller) error {
+				_, payload, err := wire.Read.CallWithPayload(ctx, caller, request, nil)
+				if err != nil {
+					return err
+				}
+				if !bytes.Equal(payload, part.data) {
+					return errCorruptCopy
+				}
+				target.expectProgress(stallTimeout)
+				return nil
+			})
+		})
+	})
+}
+
+// establishCopy returns nil once the target has a synced, correct copy.
+func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget) error {
+	if !target.hasCopy {
+		return s.writeCopy(ctx, target)
+	}
+	damage := s.verifyCopy(ctx, target)
+	if !isDamaged(damage) {
+		return damage
+	}
+	err := s.writeCopy(ctx, target)
+	if err == nil {
+		// A peer that is unaware of the damage may confirm the append without rewriting its copy.
+		err = s.verifyCopy(ctx, target)
+	}
+	if err != nil {
+		s.shard.reports.addReport(classifyDamage(damage), copyKey{s.volumeID, s.file.Generation, target.peer.id}, 0)
+	}
+	return err
+}
