@@ -1,0 +1,211 @@
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	identityFileName    = "identity.json"
+	identityFileVersion = 1
+)
+
+// enrollment is the content of the identity file.
+type enrollment struct {
+	Version     int               `json:"version"`
+	CAPublicKey ed25519.PublicKey `json:"ca_public_key"`
+	KeySeed     []byte            `json:"key_seed"`
+	Certificate []byte            `json:"certificate"`
+	// PeerName is that of a personal invitation.
+	PeerName string `json:"peer_name,omitempty"`
+	// GatewayAddresses is the cluster's list. InvitationAddresses are dialed when none of those answers.
+	GatewayAddresses    []string `json:"gateway_addresses"`
+	InvitationAddresses []string `json:"invitation_addresses"`
+
+	principal identity.Principal
+}
+
+func parseEnrollment(data []byte) (*enrollment, error) {
+	e := &enrollment{}
+	err := json.Unmarshal(data, e)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.Version != identityFileVersion:
+		return nil, fmt.Errorf("version is %d; this release reads version %d", e.Version, identityFileVersion)
+	case len(e.KeySeed) != ed25519.SeedSize || len(e.CAPublicKey) != ed25519.PublicKeySize:
+		return nil, fmt.Errorf("key_seed has %d bytes and ca_public_key has %d; expected 32 each", len(e.KeySeed), len(e.CAPublicKey))
+	case len(e.GatewayAddresses) == 0:
+		return nil, errors.New("gateway_addresses is empty")
+	}
+	e.principal, err = identity.ParsePeerCertificate(e.Certificate)
+	return e, err
+}
+
+func (e *enrollment) newTLSConfig() *tls.Config {
+	return identity.NewPeerTLS(e.CAPublicKey, ed25519.NewKeyFromSeed(e.KeySeed), e.Certificate)
+}
+
+func (e *enrollment) save(directory string) error {
+	data, err := json.MarshalIndent(e, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(filepath.Join(directory, identityFileName), append(data, '\n'), 0o600)
+}
+
+// requestCertificate obtains a certificate for e's key. A renewal has no invitation.
+func (e *enrollment) requestCertificate(ctx context.Context, gateway link.Caller, invitationText string) error {
+	publicKey := ed25519.NewKeyFromSeed(e.KeySeed).Public().(ed25519.PublicKey)
+	response, err := wire.Enroll.Call(ctx, gateway, &wire.EnrollRequest{Invitation: invitationText, PublicKey: publicKey})
+	if err != nil {
+		return err
+	}
+	principal, err := identity.ParsePeerCertificate(response.Certificate)
+	if err == nil {
+		e.Certificate, e.principal = response.Certificate, principal
+	}
+	return err
+}
+
+// loadEnrollment reads the identity file, if there is one, and returns the parsed invitation, if there is one.
+func (d *daemon) loadEnrollment(invitationText string) (*identity.Invitation, error) {
+	var invitation *identity.Invitation
+	if invitationText != "" {
+		parsed, err := identity.ParseInvitation(invitationText)
+		if err != nil {
+			return nil, err
+		}
+		invitation = &parsed
+	}
+	path := filepath.Join(d.directory, identityFileName)
+	data, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && invitation == nil:
+		return nil, fmt.Errorf("data directory %s has no identity; supply an invitation to enrol", d.directory)
+	case errors.Is(err, fs.ErrNotExist):
+		return invitation, nil
+	case err != nil:
+		return nil, err
+	}
+	stored, err := parseEnrollment(data)
+	if err != nil {
+		return nil, fmt.Errorf("identity file %s is unusable (restore it, or delete it and enrol again): %w", path, err)
+	}
+	if invitation != nil && !stored.CAPublicKey.Equal(invitation.CAPublicKey) {
+		return nil, fmt.Errorf("data directory %s belongs to another cluster than the invitation; use an empty directory", d.directory)
+	}
+	d.enrollment.Store(stored)
+	return invitation, nil
+}
+
+// enroll tries the invitation's gateways until one issues a certificate or refuses. It keeps an existing key.
+func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *identity.Invitation) error {
+	e := &enrollment{
+		Version:             identityFileVersion,
+		CAPublicKey:         invitation.CAPublicKey,
+		PeerName:            invitation.PeerName,
+		GatewayAddresses:    invitation.GatewayAddresses,
+		InvitationAddresses: invitation.GatewayAddresses,
+	}
+	if stored := d.enrollment.Load(); stored != nil {
+		e.KeySeed = stored.KeySeed
+	} else if _, key, err := ed25519.GenerateKey(nil); err == nil {
+		e.KeySeed = key.Seed()
+	} else {
+		return err
+	}
+	addresses := slices.Clone(invitation.GatewayAddresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	for failureCount := 1; ; failureCount++ {
+		foreignCount := 0
+		for _, address := range addresses {
+			err := e.enrollAt(ctx, address, invitationText)
+			switch {
+			case err == nil:
+				d.enrollment.Store(e)
+				d.logger.Info("enrolled", "peer_id", fmt.Sprintf("%016x", e.principal.PeerID))
+				return e.save(d.directory)
+			case isPermanentRefusal(err):
+				return fmt.Errorf("gateway %s rejected the invitation; ask the archive for a new one: %w", address, err)
+			case errors.Is(err, identity.ErrForeignCertificate):
+				foreignCount++
+			case failureCount == 1 && ctx.Err() == nil:
+				d.logger.Warn("cannot enrol; retrying", "gateway", address, "error", err)
+			}
+		}
+		if foreignCount == len(addresses) {
+			return fmt.Errorf("gateways %v belong to another cluster than the invitation; ask the archive for a new one", addresses)
+		}
+		if err := sleep(ctx, computeBackoff(failureCount, defaultHeartbeatInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *enrollment) enrollAt(ctx context.Context, address, invitationText string) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := link.Dial(ctx, address, e.newTLSConfig(), link.Options{})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return e.requestCertificate(ctx, conn, invitationText)
+}
+
+// isPermanentRefusal reports whether an authenticated gateway refused the peer's credentials or spec.
+func isPermanentRefusal(err error) bool {
+	code := link.GetCode(err)
+	return code == link.CodeDenied || code == link.CodeInvalid
+}
+
+func (d *daemon) renewCertificate(ctx context.Context, gateway link.Caller) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	renewed := *d.enrollment.Load()
+	if err := renewed.requestCertificate(ctx, gateway, ""); err != nil {
+		d.logger.Warn("cannot renew the certificate; retrying on the next connection", "error", err)
+		return
+	}
+	d.updateEnrollment(func(e *enrollment) { e.Certificate = renewed.Certificate })
+}
+
+func (d *daemon) updateEnrollment(update func(*enrollment)) {
+	d.enrollmentMu.Lock()
+	defer d.enrollmentMu.Unlock()
+	updated := *d.enrollment.Load()
+	update(&updated)
+	d.enrollment.Store(&updated)
+	signal(d.saveWakeup)
+}
+
+// saveEnrollmentChanges runs apart from the links, so that a stalled disk does not delay them.
+func (d *daemon) saveEnrollmentChanges(ctx context.Context) {
+	for ctx.Err() == nil || len(d.saveWakeup) > 0 {
+		select {
+		case <-ctx.Done():
+		case <-d.saveWakeup:
+			if !d.store.GetHealth().Serving {
+				continue // The path may now lead to another peer's directory.
+			}
+			if err := d.enrollment.Load().save(d.directory); err != nil {
+				d.logger.Warn("cannot update the identity file; the previous one stays valid", "error", err)
+			}
+		}
+	}
+}

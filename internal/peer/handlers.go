@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"context"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Requests beyond these limits fail with CodeOverloaded.
+const (
+	maxRequestsPerLink     = 1024
+	maxRequestBytesPerLink = 128 << 20
+	maxQueuedReadBytes     = 64 << 20
+)
+
+// newMux returns the handlers of every peer method but Ping, which belongs to a link.
+func (d *daemon) newMux() *link.Mux {
+	mux := link.NewMux()
+	wire.Read.HandleWithPayload(mux, d.handleRead)
+	wire.Append.HandleWithPayload(mux, d.handleAppend)
+	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
+		return nil, d.store.Remove(request.VolumeId, request.Files)
+	})
+	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
+		return d.store.Activate(request.VolumeId, request.Placement)
+	})
+	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
+		return nil, d.store.DiscardStaged(request.VolumeId, request.Placement)
+	})
+	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
+		return nil, d.store.DropVolume(request.VolumeId, request.Placement)
+	})
+	wire.Inventory.Handle(mux, d.handleInventory)
+	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
+		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
+	})
+	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
+		files, err := d.store.Locate(request.FileIds)
+		return &wire.LocateResponse{Files: files}, err
+	})
+	return mux
+}
+
+func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
+	signal(d.activityWakeup)
+	if queuedBytes := d.uplink.GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
+		return nil, nil, link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
+	}
+	data, err := d.store.Read(request)
+	return &wire.ReadResponse{QueuedBytes: d.uplink.GetQueuedBytes()}, data, err
+}
+
+func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+	signal(d.activityWakeup)
+	isComplete, err := d.store.Append(request, payload)
+	return &wire.AppendResponse{Complete: isComplete}, nil, err
+}
+
+// handleInventory refuses while the disk fails, because a leader would write off copies that may be only unreadable.
+func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryRequest) (*wire.InventoryResponse, error) {
+	if !d.store.GetHealth().Serving {
+		return nil, link.Errorf(link.CodeUnavailable, "disk of data directory %s is stalled or failing", d.directory)
+	}
+	return &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard)}, nil
+}

@@ -1,0 +1,219 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+)
+
+const (
+	linkCount = 2
+	// defaultHeartbeatInterval applies until a gateway has sent the cluster's.
+	defaultHeartbeatInterval = time.Second
+	minBackoff               = 50 * time.Millisecond
+	// maxBackoff is what gateways allow for reconnection before they report an absent peer as offline.
+	maxBackoff = 5 * time.Second
+	// fallbackDelay is how long a first attempt may take before the next gateway is dialed too.
+	fallbackDelay = time.Second
+)
+
+// computeBackoff doubles from minBackoff to one heartbeat interval, and subtracts a random share of up to a half.
+func computeBackoff(failureCount int, heartbeatInterval time.Duration) time.Duration {
+	limit := min(minBackoff<<min(failureCount-1, 10), heartbeatInterval, maxBackoff)
+	return limit - rand.N(limit/2+1)
+}
+
+// gateway is the connection state of one address.
+type gateway struct {
+	session      *session
+	failureCount int
+	retryTime    time.Time
+	// closeTime is set while the link is surplus. The delay lets its requests finish and routes change.
+	closeTime time.Time
+}
+
+func (g *gateway) isLinked() bool { return g.session != nil && g.session.isLinked.Load() }
+
+// linkManager keeps links to the first linkCount gateways that answer. One goroutine runs it.
+type linkManager struct {
+	daemon            *daemon
+	gateways          map[string]*gateway
+	fallbackAddresses []string
+	heartbeatInterval time.Duration
+	changed           chan struct{}
+	sessions          sync.WaitGroup
+	// wakeTime is the next time at which a decision is due, or zero.
+	wakeTime time.Time
+}
+
+// maintainLinks returns when ctx ends or the peer is refused permanently.
+func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitation) error {
+	stored := d.enrollment.Load()
+	if stored.PeerName != "" {
+		d.spec.Name = stored.PeerName
+	}
+	m := &linkManager{
+		daemon:            d,
+		gateways:          map[string]*gateway{},
+		fallbackAddresses: stored.InvitationAddresses,
+		heartbeatInterval: defaultHeartbeatInterval,
+		changed:           make(chan struct{}, 1),
+	}
+	if invitation != nil {
+		m.fallbackAddresses = slices.Concat(invitation.GatewayAddresses, m.fallbackAddresses)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer m.sessions.Wait()
+	defer cancel()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-m.changed:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := m.collectSessions(); err != nil {
+			return err
+		}
+		if m.updateLinks(ctx); !m.wakeTime.IsZero() {
+			timer.Reset(time.Until(m.wakeTime))
+		}
+	}
+}
+
+// collectSessions schedules retries for ended sessions, and adopts the settings that the linked gateways report.
+// The gateway list is their union, so that one gateway with an old directory cannot hide another.
+func (m *linkManager) collectSessions() error {
+	var addresses []string
+	var refusal error
+	hasLink := false
+	for address, g := range m.gateways {
+		s := g.session
+		if s == nil {
+			continue
+		}
+		if result := s.result.Load(); result != nil {
+			if !s.isLinked.Load() && isPermanentRefusal(*result) {
+				refusal = fmt.Errorf("gateway %s refused this peer: %w", address, *result)
+			}
+			m.scheduleRetry(g, *result)
+		} else if s.isLinked.Load() {
+			hasLink, m.heartbeatInterval = true, time.Duration(s.heartbeatInterval.Load())
+			addresses = append(addresses, *s.gatewayAddresses.Load()...)
+		}
+	}
+	if !hasLink {
+		return refusal
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	if len(addresses) > 0 && !slices.Equal(addresses, slices.Sorted(slices.Values(m.daemon.enrollment.Load().GatewayAddresses))) {
+		m.daemon.updateEnrollment(func(e *enrollment) { e.GatewayAddresses = addresses })
+	}
+	return nil
+}
+
+func (m *linkManager) scheduleRetry(g *gateway, cause error) {
+	s := g.session
+	// A link that closes at once keeps its backoff, so that two clones of one identity do not reconnect in a tight loop.
+	if s.isLinked.Load() && time.Since(s.startTime) > m.heartbeatInterval {
+		g.failureCount = 0
+	}
+	g.failureCount++
+	if g.failureCount == 1 || s.isLinked.Load() {
+		m.daemon.logger.Warn("no link to gateway; retrying", "gateway", s.address, "error", cause)
+	}
+	*g = gateway{failureCount: g.failureCount, retryTime: time.Now().Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
+}
+
+// updateLinks walks the gateways in order of preference until linkCount are linked, and closes the other links.
+func (m *linkManager) updateLinks(ctx context.Context) {
+	m.wakeTime = time.Time{}
+	stored := m.daemon.enrollment.Load()
+	isNeeded, count := map[string]bool{}, 0
+	visit := func(addresses []string, limit int) {
+		for _, address := range addresses {
+			if count < limit && !isNeeded[address] {
+				isNeeded[address] = true
+				if m.connect(ctx, address) {
+					count++
+				}
+			}
+		}
+	}
+	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), linkCount)
+	// An unlisted address may be an alias of a listed one, so it is used only as the sole link.
+	for address, g := range m.gateways {
+		if g.isLinked() {
+			visit([]string{address}, 1)
+		}
+	}
+	visit(m.fallbackAddresses, 1)
+
+	for address, g := range m.gateways {
+		if isNeeded[address] {
+			continue
+		}
+		if g.isLinked() && g.closeTime.IsZero() {
+			g.closeTime = time.Now().Add(m.heartbeatInterval)
+		}
+		if m.waitUntil(g.closeTime) {
+			continue
+		}
+		if g.session != nil {
+			g.session.cancel()
+		}
+		delete(m.gateways, address)
+	}
+}
+
+// waitUntil reports whether deadline is in the future, and if so schedules an update for it.
+func (m *linkManager) waitUntil(deadline time.Time) bool {
+	if !time.Now().Before(deadline) {
+		return false
+	}
+	if m.wakeTime.IsZero() || deadline.Before(m.wakeTime) {
+		m.wakeTime = deadline
+	}
+	return true
+}
+
+// connect dials address if that is due, and reports whether it is linked or expected to be soon.
+func (m *linkManager) connect(ctx context.Context, address string) bool {
+	g := m.gateways[address]
+	if g == nil {
+		g = &gateway{}
+		m.gateways[address] = g
+	}
+	g.closeTime = time.Time{}
+	if g.session == nil {
+		if m.waitUntil(g.retryTime) {
+			return false
+		}
+		g.session = m.startSession(ctx, address)
+	}
+	return g.isLinked() || (g.failureCount == 0 && m.waitUntil(g.session.startTime.Add(fallbackDelay)))
+}
+
+func (m *linkManager) startSession(ctx context.Context, address string) *session {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &session{daemon: m.daemon, address: address, startTime: time.Now(), cancel: cancel, changed: m.changed}
+	s.heartbeatInterval.Store(int64(m.heartbeatInterval))
+	m.sessions.Go(func() {
+		defer cancel()
+		err := s.run(ctx)
+		s.result.Store(&err)
+		signal(m.changed)
+	})
+	return s
+}

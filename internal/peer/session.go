@@ -1,0 +1,121 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// connectTimeout covers the dial and Hello.
+	connectTimeout = 10 * time.Second
+	// silenceIntervals is the number of heartbeat intervals without a received byte after which a link is closed.
+	silenceIntervals = 3
+)
+
+// session is one attempt to connect to a gateway, and the link that results.
+type session struct {
+	daemon    *daemon
+	address   string
+	startTime time.Time
+	cancel    context.CancelFunc
+	// changed is signalled after any of the following fields changes.
+	changed chan struct{}
+
+	isLinked          atomic.Bool
+	heartbeatInterval atomic.Int64
+	gatewayAddresses  atomic.Pointer[[]string] // as last reported by this gateway
+	result            atomic.Pointer[error]    // set when the session has ended
+}
+
+func (s *session) run(ctx context.Context) error {
+	d := s.daemon
+	mux := d.newMux()
+	wire.Ping.Handle(mux, func(_ context.Context, request *wire.PingRequest) (*wire.PeerHealth, error) {
+		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
+		return d.store.GetHealth(), nil
+	})
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := link.Dial(connectCtx, s.address, d.enrollment.Load().newTLSConfig(), link.Options{
+		Handler:               mux,
+		MaxConcurrentRequests: maxRequestsPerLink,
+		MaxRequestBytes:       maxRequestBytesPerLink,
+		Uplink:                d.uplink,
+	})
+	if err != nil {
+		return err
+	}
+	var renewal sync.WaitGroup
+	defer renewal.Wait()
+	defer conn.Close()
+	hello, err := d.sendHello(connectCtx, conn)
+	if err != nil {
+		return err
+	}
+	s.gatewayAddresses.CompareAndSwap(nil, &hello.GatewayAddresses) // A ping may already have sent a newer list.
+	s.applySettings(nil, hello.HeartbeatIntervalMs)
+	s.isLinked.Store(true)
+	signal(s.changed)
+	d.logger.Info("linked to gateway", "gateway", s.address)
+	if hello.RenewCertificate {
+		renewal.Go(func() { d.renewCertificate(ctx, conn) })
+	}
+	return s.watchLink(ctx, conn)
+}
+
+func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloResponse, error) {
+	return wire.Hello.Call(ctx, conn, &wire.HelloRequest{
+		BootId:    d.bootID,
+		RunningMs: time.Since(d.startTime).Milliseconds(),
+		Spec:      d.spec,
+		Health:    d.store.GetHealth(),
+	})
+}
+
+func (s *session) applySettings(gatewayAddresses []string, heartbeatIntervalMs int64) {
+	interval := heartbeatIntervalMs * int64(time.Millisecond)
+	if interval > 0 && s.heartbeatInterval.Swap(interval) != interval {
+		signal(s.changed)
+	}
+	if len(gatewayAddresses) > 0 {
+		s.gatewayAddresses.Store(&gatewayAddresses)
+		signal(s.changed)
+	}
+}
+
+// watchLink returns when the link closes or is silent for silenceIntervals.
+//
+// After half of that time it repeats Hello. A connection that ended while the computer slept, or whose address
+// changed, looks merely idle until something is sent on it, and then fails at once.
+func (s *session) watchLink(ctx context.Context, conn *link.Conn) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-conn.Done():
+			return conn.Err()
+		case <-timer.C:
+		}
+		timeout, idleTime := silenceIntervals*time.Duration(s.heartbeatInterval.Load()), conn.GetIdleTime()
+		if idleTime < timeout/2 {
+			timer.Reset(timeout/2 - idleTime)
+			continue
+		}
+		// The minimum gives a process that was paused time to read what arrived meanwhile.
+		probeCtx, cancel := context.WithTimeout(ctx, max(timeout-idleTime, timeout/10))
+		_, _ = s.daemon.sendHello(probeCtx, conn)
+		cancel()
+		if idleTime = conn.GetIdleTime(); idleTime >= timeout {
+			return fmt.Errorf("gateway was silent for %v", idleTime.Round(time.Millisecond))
+		}
+		timer.Reset(0)
+	}
+}
