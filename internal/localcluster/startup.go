@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -53,18 +52,6 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 		return err
 	}
 	addresses := c.layout.listCoordinatorAddresses()
-	for _, address := range addresses {
-		err := c.waitUntil(ctx, "coordinator "+address+" listens", func(ctx context.Context) error {
-			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			if err != nil {
-				return err
-			}
-			return connection.Close()
-		})
-		if err != nil {
-			return err
-		}
-	}
 	if !c.clusterFile.Initialized {
 		credential := &wire.Credential{AccessKey: c.layout.AccessKey, Name: "local"}
 		err := c.waitUntil(ctx, "the coordinators are bootstrapped", func(ctx context.Context) error {
@@ -78,7 +65,7 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 			return err
 		}
 	}
-	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: addresses})
+	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: addresses, Logger: c.options.Logger})
 	return nil
 }
 

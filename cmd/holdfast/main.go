@@ -1,0 +1,9 @@
+// Holdfast stores an archive on volunteers' computers. This one program runs every role and the client commands.
+package main
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/cli"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+func main() { cliutil.Main(cli.NewRootCommand()) }

@@ -1,0 +1,81 @@
+// Package auth checks clients' credentials against the cluster's directory. The HTTP and S3 endpoints share it.
+package auth
+
+import (
+	"crypto/subtle"
+	"errors"
+	"strings"
+	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+var (
+	// ErrNotReady means that no directory is known yet, so no credential can be checked.
+	ErrNotReady = errors.New("the cluster's credentials are not loaded yet")
+	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.
+	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
+)
+
+// Credential is a directory credential with its derived secrets. It is immutable.
+type Credential struct {
+	AccessKey string
+	Name      string
+	ReadOnly  bool
+	// SecretKey signs S3 requests.
+	SecretKey string
+
+	token []byte
+}
+
+// Keyring holds the credentials of the latest directory. It is safe for concurrent use, and a check takes no lock
+// and derives no key.
+type Keyring struct {
+	authority   *identity.Authority
+	credentials atomic.Pointer[map[string]*Credential]
+}
+
+// NewKeyring returns a Keyring that fails with ErrNotReady until SetDirectory is called.
+func NewKeyring(authority *identity.Authority) *Keyring { return &Keyring{authority: authority} }
+
+// SetDirectory replaces all credentials with those of directory.
+func (k *Keyring) SetDirectory(directory *wire.Directory) {
+	credentials := make(map[string]*Credential, len(directory.GetCredentials()))
+	for _, entry := range directory.GetCredentials() {
+		credentials[entry.AccessKey] = &Credential{
+			AccessKey: entry.AccessKey,
+			Name:      entry.Name,
+			ReadOnly:  entry.ReadOnly,
+			SecretKey: k.authority.DeriveSecretKey(entry.AccessKey),
+			token:     []byte(k.authority.DeriveToken(entry.AccessKey)),
+		}
+	}
+	k.credentials.Store(&credentials)
+}
+
+// FindCredential returns the credential with an access key. It authenticates nothing: the caller must verify a
+// signature made with the result's SecretKey.
+func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
+	credentials := k.credentials.Load()
+	if credentials == nil {
+		return nil, ErrNotReady
+	}
+	if credential := (*credentials)[accessKey]; credential != nil {
+		return credential, nil
+	}
+	return nil, ErrInvalidCredential
+}
+
+// VerifyToken returns the credential of a bearer token. The time taken does not depend on the token's secret part;
+// the access key is not a secret.
+func (k *Keyring) VerifyToken(token string) (*Credential, error) {
+	credential, err := k.FindCredential(token[:max(strings.LastIndexByte(token, '.'), 0)])
+	if err != nil {
+		return nil, err
+	}
+	if subtle.ConstantTimeCompare([]byte(token), credential.token) != 1 {
+		return nil, ErrInvalidCredential
+	}
+	return credential, nil
+}

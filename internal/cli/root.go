@@ -1,0 +1,73 @@
+// Package cli defines the commands of the holdfast program, one file per command family.
+//
+// A command prints its result to standard output and progress to standard error. docs/cli.md is the reference.
+package cli
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+// NewRootCommand returns the holdfast command, to be run by cliutil.Execute.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "holdfast",
+		Short: "Store an archive on volunteers' computers",
+		Long: `Holdfast stores files on computers that come and go.
+
+To try it on one machine:
+  holdfast cluster up --directory trial &
+  holdfast put --cluster trial/cluster.json FILE
+
+Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
+6 conflict, 7 hash mismatch, 130 interrupted.`,
+		Version: cliutil.GetVersion(),
+	}
+	cliutil.AddJSONFlag(root)
+	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newRemoveCommand(), newStatusCommand())
+	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
+	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newPeerCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// requireFlags makes each named string flag mandatory and non-empty.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		command.Flags().Lookup(name).Usage += " (required)"
+	}
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if command.Flags().Lookup(name).Value.String() == "" {
+				return fmt.Errorf("--%s is required", name)
+			}
+		}
+		return nil
+	}
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			version, platform := cliutil.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
+			return cliutil.PrintResult(command,
+				map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform},
+				fmt.Sprintf("holdfast %s %s %s\n", version, runtime.Version(), platform))
+		},
+	}
+}

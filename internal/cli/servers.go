@@ -1,0 +1,173 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/gatewayd"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+)
+
+const debugHeaderTimeout = 10 * time.Second
+
+// roleFlags are the flags of every long-running role.
+type roleFlags struct {
+	dataDirectory string
+	debugAddress  string
+	logLevel      slog.Level
+}
+
+func (f *roleFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.dataDirectory, "data-directory", "", "directory for this node's data")
+	flags.StringVar(&f.debugAddress, "debug-address", "", "host:port that serves /debug/pprof/ without authentication (default: off)")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+}
+
+// runRole calls run with the debug server started. Stopping through the command's context is a success.
+func (f *roleFlags) runRole(command *cobra.Command, run func(context.Context, *slog.Logger) error) error {
+	ctx, logger := command.Context(), cliutil.NewLogger(command, f.logLevel)
+	if f.debugAddress != "" {
+		stop, err := startDebugServer(f.debugAddress, logger)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	err := run(ctx, logger)
+	switch {
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		return nil
+	case errors.Is(err, fsutil.ErrLocked):
+		return cliutil.WithExitCode(cliutil.ExitConflict, err)
+	}
+	return err
+}
+
+func startDebugServer(address string, logger *slog.Logger) (stop func(), err error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--debug-address: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: debugHeaderTimeout}
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Warn("debug server stopped", "error", err)
+		}
+	})
+	logger.Info("debug server listening", "address", listener.Addr().String())
+	return func() { _ = server.Close(); serving.Wait() }, nil
+}
+
+// serverFlags are the flags that gateways and coordinators share.
+type serverFlags struct {
+	roleFlags
+	clusterFilePath  string
+	linkAddress      string
+	advertiseAddress string
+}
+
+func (f *serverFlags) addFlags(command *cobra.Command) {
+	f.roleFlags.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
+	flags.StringVar(&f.linkAddress, "link-address", "", "host:port to listen on for other nodes")
+	flags.StringVar(&f.advertiseAddress, "advertise-address", "", "host:port that other nodes dial (default: --link-address)")
+	requireFlags(command, "data-directory", "cluster-file", "link-address")
+}
+
+// loadClusterFile also resolves and checks the advertised address.
+func (f *serverFlags) loadClusterFile() (*identity.ClusterFile, error) {
+	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.linkAddress)
+	if err := checkDialAddresses("--advertise-address (default: --link-address)", f.advertiseAddress); err != nil {
+		return nil, err
+	}
+	return identity.LoadClusterFile(f.clusterFilePath)
+}
+
+// checkDialAddresses returns a usage error unless each address names one host and one port.
+func checkDialAddresses(flagName string, addresses ...string) error {
+	for _, address := range addresses {
+		host, portText, splitErr := net.SplitHostPort(address)
+		port, portErr := strconv.ParseUint(portText, 10, 16)
+		if splitErr != nil || portErr != nil || port == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
+			return cliutil.UsageErrorf("%s has %q; expected a host:port that other nodes can dial", flagName, address)
+		}
+	}
+	return nil
+}
+
+func newCoordinatorCommand() *cobra.Command {
+	var server serverFlags
+	var config coordinator.Config
+	command := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run a coordinator, which stores the catalog and directs repair",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Cluster, err = server.loadClusterFile(); err != nil {
+				return err
+			}
+			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+				config.Logger = logger
+				return coordinator.Run(ctx, config)
+			})
+		},
+	}
+	server.addFlags(command)
+	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics (default: off)")
+	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
+		"vote without waiting for the other replicas to confirm this disk; can lose acknowledged data if the disk is an old copy")
+	return command
+}
+
+func newGatewayCommand() *cobra.Command {
+	var server serverFlags
+	config := gatewayd.Config{CacheBytes: gatewayd.DefaultCacheBytes, MaxFileBytes: gatewayd.DefaultMaxFileBytes}
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which serves clients and connects peers",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Cluster, err = server.loadClusterFile(); err != nil {
+				return err
+			}
+			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+				config.Logger = logger
+				return gatewayd.Run(ctx, config)
+			})
+		},
+	}
+	server.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7400", "host:port of the HTTP API")
+	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
+	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
+	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the content cache; 0 disables it")
+	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
+	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
+	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
+	return command
+}

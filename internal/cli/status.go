@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "status [SHA256]",
+		Short: "Summarize the cluster, or list the copies of one file",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, command *cobra.Command, cluster *client.Client, arguments []string) error {
+		if len(arguments) == 1 {
+			list, err := cluster.ListCopies(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return cliutil.PrintResult(command, list, formatCopies(list))
+		}
+		status, err := cluster.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return cliutil.PrintResult(command, status, formatStatus(status))
+	})
+}
+
+func formatStatus(status client.Status) string {
+	formatBytes := func(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
+	uploads := "accepted"
+	if !status.AcceptingUploads {
+		uploads = "refused: fewer than 3 churn groups accept copies"
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)
+	fmt.Fprintf(&text, "Uploads:  %s\n", uploads)
+	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, formatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
+	fmt.Fprintf(&text, "Copies:   mean %.1f, maximum %d; %d files over the limit\n", status.MeanCountedCopies, status.MaxCountedCopies, status.OverLimitFiles)
+	fmt.Fprintf(&text, "Repair:   %s in total; %d active transfers\n", formatBytes(status.RepairBytesTotal), status.ActiveTransfers)
+	for copyCount, fileCount := range status.FilesByReachableCopies {
+		if fileCount > 0 {
+			fmt.Fprintf(&text, "Files with %d reachable copies: %d\n", copyCount, fileCount)
+		}
+	}
+	return text.String()
+}
+
+func formatCopies(list client.CopyList) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "File ID: %s\n%-20s %-10s %s\n", list.FileID, "PEER", "STATE", "CHURN GROUP")
+	for _, entry := range list.Copies {
+		// Volunteers choose these names, so quoting keeps control characters out of the operator's terminal.
+		fmt.Fprintf(&text, "%-20q %-10s %q\n", entry.Peer, entry.State, entry.ChurnGroup)
+	}
+	return text.String()
+}

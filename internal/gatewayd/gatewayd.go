@@ -1,0 +1,176 @@
+// Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
+// and the HTTP API.
+//
+// A gateway's data directory holds only a cached directory and spooled bodies, so it can be wiped between runs.
+package gatewayd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/hub"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// DefaultCacheBytes is the default of --cache-bytes.
+	DefaultCacheBytes = 256 << 20
+	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
+	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
+
+	// drainTimeout is how long running requests may continue after a shutdown begins.
+	drainTimeout = 10 * time.Second
+)
+
+// Config configures a gateway.
+type Config struct {
+	DataDirectory string
+	// LinkAddress is the listen address for peers and other servers.
+	LinkAddress string
+	// AdvertiseAddress is the host:port that they dial, and the gateway's identity. The default is LinkAddress.
+	AdvertiseAddress string
+	HTTPAddress      string
+	// TLSCertificateFile and TLSKeyFile, in PEM format, enable HTTPS. Replaced files take effect within a minute.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	Cluster            *identity.ClusterFile
+	// CacheBytes is the size of the content cache. Zero disables it.
+	CacheBytes   int64
+	MaxFileBytes int64
+	PublicRead   bool
+	Logger       *slog.Logger
+}
+
+// daemon holds the components of a running gateway.
+type daemon struct {
+	config  Config
+	keyring *auth.Keyring
+	peers   *hub.Hub
+	cluster *clusterclient.Client
+	// directoryChanges has an element when the directory changed since keepRegistered last read it.
+	directoryChanges chan struct{}
+	isReady          atomic.Bool
+}
+
+// Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
+func Run(ctx context.Context, config Config) error {
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.LinkAddress)
+	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	tlsConfig, err := newTLSConfig(config)
+	if err != nil {
+		return err
+	}
+	unlock, err := fsutil.LockDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unlock() }() // The lock also ends with the process.
+	linkListener, err := net.Listen("tcp", config.LinkAddress)
+	if err != nil {
+		return fmt.Errorf("link address: %w", err)
+	}
+	defer linkListener.Close()
+	httpListener, err := net.Listen("tcp", config.HTTPAddress)
+	if err != nil {
+		return fmt.Errorf("HTTP address: %w", err)
+	}
+	defer httpListener.Close()
+
+	authority := identity.NewAuthority(config.Cluster.Key)
+	pool := link.NewPool(authority.NewClientTLS())
+	defer pool.Close()
+	mux := link.NewMux()
+	d := &daemon{config: config, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1)}
+	d.peers = hub.New(hub.Config{
+		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
+	})
+	d.cluster = clusterclient.New(clusterclient.Options{
+		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
+		CachePath: filepath.Join(config.DataDirectory, "directory"), OnDirectory: d.applyDirectory, Logger: config.Logger,
+	})
+	defer d.cluster.Close()
+
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	files, err := gateway.New(gateway.Config{
+		Key: config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(config.DataDirectory, "spool"),
+		CacheBytes: config.CacheBytes, MaxFileBytes: config.MaxFileBytes, Metrics: metrics, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	files.RegisterHandlers(mux)
+	server := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
+		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
+		MaxFileBytes: config.MaxFileBytes, PublicRead: config.PublicRead, Logger: config.Logger,
+	}))
+	server.TLSConfig = tlsConfig
+	return d.serve(ctx, server, httpListener, linkListener)
+}
+
+func (d *daemon) serve(ctx context.Context, server *http.Server, httpListener, linkListener net.Listener) error {
+	d.config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "link_address", d.config.AdvertiseAddress)
+	group, ctx := errgroup.WithContext(ctx)
+	// Draining requests need the peers, so the hub stops after the HTTP server.
+	hubContext, stopHub := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		if err := d.peers.Serve(hubContext, linkListener); hubContext.Err() == nil {
+			return fmt.Errorf("serve link address: %w", cmp.Or(err, net.ErrClosed))
+		}
+		return nil
+	})
+	group.Go(func() error { return serveHTTP(server, httpListener) })
+	group.Go(func() error { d.keepRegistered(ctx); return nil })
+	group.Go(func() error { d.detectReadiness(ctx); return nil })
+	<-ctx.Done()
+	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)
+	defer cancel()
+	if server.Shutdown(drainContext) != nil {
+		d.config.Logger.Warn("closing connections with unfinished requests", "drain_timeout", drainTimeout)
+		_ = server.Close() // It reports only errors of listeners, which Shutdown has closed.
+	}
+	stopHub()
+	return group.Wait()
+}
+
+func serveHTTP(server *http.Server, listener net.Listener) (err error) {
+	if server.TLSConfig != nil {
+		err = server.ServeTLS(listener, "", "")
+	} else {
+		err = server.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve HTTP address: %w", err)
+}
+
+func (d *daemon) applyDirectory(directory *wire.Directory) {
+	d.keyring.SetDirectory(directory)
+	d.peers.SetDirectory(directory)
+	select {
+	case d.directoryChanges <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,74 @@
+package gatewayd
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	registerTimeout       = 10 * time.Second
+	registerRetryInterval = 500 * time.Millisecond
+	readinessInterval     = 250 * time.Millisecond
+	// maxReadinessHeartbeats bounds the wait for peers, so that a cluster without any becomes ready too.
+	maxReadinessHeartbeats = 3
+)
+
+// keepRegistered adds the gateway to the directory whenever that lacks it, as it may after a restore.
+func (d *daemon) keepRegistered(ctx context.Context) {
+	address := d.config.AdvertiseAddress
+	hasWarned := false
+	for {
+		var retry <-chan time.Time
+		if directory := d.cluster.GetDirectory(); directory == nil {
+			retry = time.After(registerRetryInterval)
+		} else if !slices.Contains(directory.GatewayAddresses, address) {
+			err := d.registerGateway(ctx)
+			if err != nil && !hasWarned && ctx.Err() == nil {
+				d.config.Logger.Warn("cannot register the gateway; retrying", "address", address, "error", err)
+			}
+			hasWarned = err != nil
+			retry = time.After(registerRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.directoryChanges:
+		case <-retry:
+		}
+	}
+}
+
+func (d *daemon) registerGateway(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, registerTimeout)
+	defer cancel()
+	request := &wire.UpdateDirectoryRequest{AddGateway: d.config.AdvertiseAddress}
+	_, err := wire.UpdateDirectory.Call(ctx, d.cluster.GetLeader(wire.RootGroup), request)
+	return err
+}
+
+// detectReadiness sets isReady once the directory is known and the number of online peers has stopped rising. Until
+// then, a restarted gateway would fail reads that another gateway can serve.
+func (d *daemon) detectReadiness(ctx context.Context) {
+	directory, err := d.cluster.WaitForDirectory(ctx)
+	if err != nil {
+		return
+	}
+	deadline := time.Now().Add(maxReadinessHeartbeats * directory.GetSettings().GetHeartbeatInterval())
+	for previousCount := 0; time.Now().Before(deadline); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(readinessInterval):
+		}
+		onlineCount := len(d.peers.ListOnlinePeers())
+		if onlineCount > 0 && onlineCount <= previousCount {
+			break
+		}
+		previousCount = onlineCount
+	}
+	d.isReady.Store(true)
+	d.config.Logger.Info("gateway ready")
+}

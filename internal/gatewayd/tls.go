@@ -1,0 +1,54 @@
+package gatewayd
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const certificateReloadInterval = time.Minute
+
+// certificateLoader rereads the HTTPS certificate periodically, so that a renewal needs no restart.
+type certificateLoader struct {
+	certificateFile, keyFile string
+	logger                   *slog.Logger
+
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadTime    time.Time
+}
+
+// newTLSConfig returns nil when config names no certificate.
+func newTLSConfig(config Config) (*tls.Config, error) {
+	if config.TLSCertificateFile == "" && config.TLSKeyFile == "" {
+		return nil, nil
+	}
+	loader := &certificateLoader{certificateFile: config.TLSCertificateFile, keyFile: config.TLSKeyFile, logger: config.Logger}
+	if err := loader.loadCertificate(); err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: loader.getCertificate}, nil
+}
+
+func (l *certificateLoader) loadCertificate() error {
+	l.loadTime = time.Now()
+	certificate, err := tls.LoadX509KeyPair(l.certificateFile, l.keyFile)
+	if err != nil {
+		return fmt.Errorf("load TLS certificate file %q and key file %q: %w", l.certificateFile, l.keyFile, err)
+	}
+	l.certificate = &certificate
+	return nil
+}
+
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.loadTime) >= certificateReloadInterval {
+		if err := l.loadCertificate(); err != nil {
+			l.logger.Warn("keeping the previous TLS certificate", "error", err)
+		}
+	}
+	return l.certificate, nil
+}

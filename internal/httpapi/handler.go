@@ -1,0 +1,210 @@
+// Package httpapi serves the HTTP API that docs/http-api.md describes.
+//
+// A response's header is written only after the backend has verified the whole body, so a failure is an error status
+// and never a short body. The server has no timeout for a whole request: bodies in both directions must instead keep
+// a minimum rate.
+package httpapi
+
+import (
+	"cmp"
+	"encoding/hex"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/auth"
+)
+
+const (
+	filesPath           = "/v1/files"
+	defaultStallTimeout = 30 * time.Second
+	readHeaderTimeout   = 15 * time.Second
+	idleTimeout         = 2 * time.Minute
+	maxHeaderBytes      = 64 << 10
+)
+
+// Config configures a Handler.
+type Config struct {
+	Backend Backend
+	Keyring *auth.Keyring
+	// IsReady decides the answer of /healthz.
+	IsReady func() bool
+	// Metrics receives the handler's metrics, and is what /metrics serves.
+	Metrics *prometheus.Registry
+	// MaxFileBytes is the largest upload.
+	MaxFileBytes int64
+	// PublicRead allows GET and HEAD of files without a token.
+	PublicRead bool
+	// StallTimeout is the time that a client has for each 256 KiB of a body. The default is 30 s.
+	StallTimeout time.Duration
+	Logger       *slog.Logger
+}
+
+type permission uint8
+
+const (
+	permissionNone permission = iota
+	permissionRead
+	permissionWrite
+)
+
+// exchange is one request and its response.
+type exchange struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	// hashText is the path's hash in lower case, on routes that have one; sha256 is its value.
+	hashText string
+	sha256   [32]byte
+}
+
+// operation is one method of a route. serve either writes a response and returns its status, or returns an error.
+type operation struct {
+	permission permission
+	serve      func(exchange) (int, error)
+	metrics    *operationMetrics
+}
+
+// route maps the methods of one path to operations. HEAD uses get.
+type route struct {
+	get, put, delete *operation
+	hasHash          bool
+	allow            string
+}
+
+// Handler serves the API.
+type Handler struct {
+	config                 Config
+	fileRoute, copiesRoute *route
+	fixedRoutes            map[string]*route
+	unroutedMetrics        *operationMetrics
+	metricsHandler         http.Handler
+	cacheControl           []string
+}
+
+// NewHandler returns a Handler and registers its metrics.
+func NewHandler(config Config) *Handler {
+	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
+	filePermission := permissionRead
+	if config.PublicRead {
+		filePermission, h.cacheControl = permissionNone, []string{"public, max-age=3600, immutable"}
+	}
+	metrics := newRequestMetrics(config.Metrics)
+	define := func(name string, permission permission, serve func(exchange) (int, error)) *operation {
+		return &operation{permission, serve, metrics.bindOperation(name)}
+	}
+	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
+		get: define("read", filePermission, h.serveRead), delete: define("delete", permissionWrite, h.serveDelete)}
+	h.copiesRoute = &route{hasHash: true, allow: "GET, HEAD", get: define("copies", permissionRead, h.serveCopies)}
+	h.fixedRoutes = map[string]*route{
+		filesPath:    {allow: "PUT", put: define("upload", permissionWrite, h.serveUpload)},
+		"/v1/status": {allow: "GET, HEAD", get: define("status", permissionRead, h.serveStatus)},
+		"/metrics":   {allow: "GET, HEAD", get: define("metrics", permissionRead, h.serveMetrics)},
+		"/healthz":   {allow: "GET, HEAD", get: define("health", permissionNone, h.serveHealth)},
+	}
+	h.unroutedMetrics = metrics.bindOperation("unrouted")
+	h.metricsHandler = newMetricsHandler(config)
+	return h
+}
+
+// NewServer returns a server for handler with the limits that the handler relies on.
+func NewServer(handler *Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: handler.config.StallTimeout},
+		ErrorLog:          slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	startTime := time.Now()
+	current := exchange{writer: writer, request: request}
+	if request.ContentLength != 0 {
+		h.limitUnreadBody(current)
+	}
+	status, metrics := 0, h.unroutedMetrics
+	operation, err := h.findOperation(&current)
+	if err == nil {
+		metrics = operation.metrics
+		if err = h.authorizeRequest(request, operation.permission); err == nil {
+			status, err = operation.serve(current)
+		}
+	}
+	if err != nil {
+		status = h.writeError(current, err)
+	}
+	metrics.recordRequest(status, time.Since(startTime))
+}
+
+// findOperation routes a request and fills in its hash.
+func (h *Handler) findOperation(current *exchange) (*operation, error) {
+	request := current.request
+	var found *route
+	rest, isFilePath := strings.CutPrefix(request.URL.Path, filesPath+"/")
+	hashText, subresource, hasSubresource := strings.Cut(rest, "/")
+	switch {
+	case !isFilePath:
+		found = h.fixedRoutes[request.URL.Path]
+	case !hasSubresource:
+		found = h.fileRoute
+	case subresource == "copies":
+		found = h.copiesRoute
+	}
+	if found == nil {
+		return nil, newError(http.StatusNotFound, "unknown_route", "path %.200q is not part of the API", request.URL.Path)
+	}
+	var result *operation
+	switch request.Method {
+	case http.MethodGet, http.MethodHead:
+		result = found.get
+	case http.MethodPut:
+		result = found.put
+	case http.MethodDelete:
+		result = found.delete
+	}
+	if result == nil {
+		current.writer.Header().Set("Allow", found.allow)
+		return nil, newError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q; expected %s", request.Method, found.allow)
+	}
+	if found.hasHash {
+		if !decodeHash(&current.sha256, hashText) {
+			return nil, newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", hashText)
+		}
+		current.hashText = strings.ToLower(hashText)
+	}
+	return result, nil
+}
+
+func decodeHash(hash *[32]byte, text string) bool {
+	if len(text) != hex.EncodedLen(len(hash)) {
+		return false
+	}
+	_, err := hex.Decode(hash[:], []byte(text))
+	return err == nil
+}
+
+func (h *Handler) authorizeRequest(request *http.Request, required permission) error {
+	if required == permissionNone {
+		return nil
+	}
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return newError(http.StatusUnauthorized, "unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'")
+	}
+	credential, err := h.config.Keyring.VerifyToken(strings.TrimLeft(token, " "))
+	if err != nil {
+		return err
+	}
+	if required == permissionWrite && credential.ReadOnly {
+		return newError(http.StatusForbidden, "forbidden", "credential %s is read-only", credential.AccessKey)
+	}
+	return nil
+}

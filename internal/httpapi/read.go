@@ -1,0 +1,97 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+)
+
+// Header values that all responses share, to keep allocations off the cached-read path. They are never modified.
+var (
+	octetStreamValue = []string{"application/octet-stream"}
+	noSniffValue     = []string{"nosniff"}
+	sandboxValue     = []string{"sandbox"}
+	bytesValue       = []string{"bytes"}
+	cacheHitValue    = []string{"hit"}
+	cacheMissValue   = []string{"miss"}
+)
+
+func (e exchange) getEntityTag() string { return `"` + e.hashText + `"` }
+
+// serveRead answers GET and HEAD of a file. A plain GET makes one backend call.
+func (h *Handler) serveRead(current exchange) (int, error) {
+	request, header, entityTag := current.request, current.writer.Header(), current.getEntityTag()
+	conditionStatus := evaluatePreconditions(request, entityTag)
+	rangeHeader := getEffectiveRange(request, entityTag)
+	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
+		return h.sendContent(current, entityTag, byteRange{0, -1}, "")
+	}
+	size, err := h.config.Backend.Stat(request.Context(), current.sha256)
+	if err != nil {
+		return 0, err
+	}
+	switch {
+	case conditionStatus == http.StatusPreconditionFailed:
+		return 0, newPreconditionError(entityTag)
+	case conditionStatus == http.StatusNotModified:
+		header["Etag"], header["Cache-Control"] = []string{entityTag}, h.cacheControl
+		return h.writeHeader(current, conditionStatus), nil
+	case request.Method == http.MethodHead:
+		h.setFileHeaders(header, entityTag, size)
+		return h.writeHeader(current, http.StatusOK), nil
+	}
+	selected, status := selectRange(rangeHeader, size)
+	switch status {
+	case http.StatusRequestedRangeNotSatisfiable:
+		header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
+	case http.StatusPartialContent:
+		contentRange := fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, size)
+		return h.sendContent(current, entityTag, selected, contentRange)
+	}
+	return h.sendContent(current, entityTag, byteRange{0, -1}, "")
+}
+
+// sendContent answers 206 when contentRange is set, and otherwise 200.
+func (h *Handler) sendContent(current exchange, entityTag string, selected byteRange, contentRange string) (int, error) {
+	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.offset, selected.length)
+	if err != nil {
+		return 0, err
+	}
+	defer content.Body.Close()
+	status, header := http.StatusOK, current.writer.Header()
+	h.setFileHeaders(header, entityTag, content.Length)
+	header["X-Cache"] = cacheMissValue
+	if content.CacheHit {
+		header["X-Cache"] = cacheHitValue
+	}
+	if contentRange != "" {
+		status, header["Content-Range"] = http.StatusPartialContent, []string{contentRange}
+	}
+	if content.Length == 0 {
+		return h.writeHeader(current, status), nil
+	}
+	current.writer.WriteHeader(status)
+	// net/http closes the connection after a body shorter than Content-Length, so the client sees the failure.
+	if _, err := content.Body.WriteTo(h.newBodyWriter(current)); err != nil {
+		h.config.Logger.Debug("response body interrupted", "sha256", current.hashText, "error", err)
+		return statusClientClosedRequest, nil
+	}
+	return status, nil
+}
+
+// setFileHeaders describes stored bytes so that no browser runs them as part of the gateway's origin.
+func (h *Handler) setFileHeaders(header http.Header, entityTag string, length int64) {
+	values := []string{entityTag, strconv.FormatInt(length, 10)}
+	header["Etag"] = values[0:1:1]
+	header["Content-Length"] = values[1:2:2]
+	header["Content-Type"] = octetStreamValue
+	header["X-Content-Type-Options"] = noSniffValue
+	header["Content-Security-Policy"] = sandboxValue
+	header["Accept-Ranges"] = bytesValue
+	header["Cache-Control"] = h.cacheControl
+}
+
+func newPreconditionError(entityTag string) error {
+	return newError(http.StatusPreconditionFailed, "precondition_failed", "the request's condition is false for ETag %s", entityTag)
+}
