@@ -1,0 +1,145 @@
+// Package coordinator runs the coordinator role: its replicas of the root group and of catalog shards, its view of the
+// peers, and the services of the groups that it leads.
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/changeset"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// maxConcurrentRequests bounds the requests of one server's connection.
+const maxConcurrentRequests = 1 << 14
+
+// Config describes a coordinator.
+type Config struct {
+	DataDirectory string
+	ListenAddress string
+	// AdvertiseAddress identifies the coordinator in the directory. It defaults to ListenAddress.
+	AdvertiseAddress string
+	// MetricsAddress, if not empty, serves /metrics and /healthz.
+	MetricsAddress string
+	Cluster        *identity.ClusterFile
+	// TrustDisk lets the replicas vote without the other members' confirmation that the disk is current.
+	TrustDisk bool
+	Logger    *slog.Logger
+}
+
+type coordinator struct {
+	config Config
+	pool   *link.Pool
+	host   *consensus.Host
+	// opened is closed once host is set. Groups can start leading before Open returns.
+	opened       chan struct{}
+	view         *presence.View
+	changedPeers *changeset.Set[uint64, struct{}]
+	// bootstrapMutex serializes Bootstrap calls.
+	bootstrapMutex sync.Mutex
+
+	mutex sync.RWMutex
+	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.
+	roster        *loadedRoster
+	rosterChanged chan struct{}
+	// leaders holds the shards that this coordinator serves as leader, by shard index.
+	leaders map[uint32]*shardleader.Leader
+}
+
+// Run serves until ctx ends or storage fails.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.ListenAddress
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	unlock, err := fsutil.LockDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
+
+	authority := identity.NewAuthority(config.Cluster.Key)
+	c := &coordinator{
+		config: config, pool: link.NewPool(authority.NewClientTLS()), opened: make(chan struct{}),
+		changedPeers: changeset.New[uint64, struct{}](), rosterChanged: make(chan struct{}),
+		leaders: map[uint32]*shardleader.Leader{},
+	}
+	defer c.pool.Close()
+	c.view = presence.NewView(c.pool, func(peerID uint64) { c.changedPeers.Put(peerID, struct{}{}) })
+	defer c.view.Close()
+	mux := link.NewMux()
+	c.registerRootMethods(mux)
+	c.registerShardMethods(mux)
+	c.host, err = consensus.Open(consensus.Config{
+		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
+		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
+	}, mux)
+	if err != nil {
+		return err
+	}
+	close(c.opened)
+	defer func() { err = errors.Join(err, c.host.Close()) }()
+	return c.serve(ctx, authority, mux)
+}
+
+func newStateMachine(groupID uint32) consensus.StateMachine {
+	if groupID == wire.RootGroup {
+		return catalog.NewRoot()
+	}
+	return catalog.NewShard()
+}
+
+func (c *coordinator) serve(ctx context.Context, authority *identity.Authority, mux *link.Mux) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	c.config.Logger.Info("coordinator is listening", "address", listener.Addr().String())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return link.Serve(groupContext, listener, authority.NewServerTLS(), func(state tls.ConnectionState) (link.Options, error) {
+			principal, err := authority.Identify(state)
+			if err == nil && principal.Role != identity.RoleServer {
+				err = link.Errorf(link.CodeDenied, "a coordinator accepts only the archive's servers; peers connect to gateways")
+			}
+			return link.Options{Handler: mux, MaxConcurrentRequests: maxConcurrentRequests}, err
+		})
+	})
+	group.Go(func() error { return c.followRoot(groupContext) })
+	if c.config.MetricsAddress != "" {
+		group.Go(func() error { return c.serveMetrics(groupContext) })
+	}
+	group.Go(func() error {
+		select {
+		case <-groupContext.Done():
+			return nil
+		case <-c.host.Done():
+			return fmt.Errorf("catalog storage failed: %w", c.host.Err())
+		}
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	followInterval = 100 * time.Millisecond
+	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its roster
+	// from the history that it has. Uploads must not depend on the root group.
+	catchUpTimeout = 3 * time.Second
+)
+
+// loadedRoster is a running roster, and the version of the history that it was built from.
+type loadedRoster struct {
+	*roster.Roster
+	historyVersion uint64
+	settings       *wire.Settings
+	// ctx ends when the roster is replaced.
+	ctx  context.Context
+	stop func()
+}
+
+// getRoot returns the root replica and its state. The state's Directory is nil until the replica has one.
+func (c *coordinator) getRoot() (*consensus.Group, catalog.RootState) {
+	group := c.host.GetGroup(wire.RootGroup)
+	if group == nil {
+		return nil, catalog.RootState{}
+	}
+	return group, group.StateMachine().(*catalog.Root).GetState()
+}
+
+// followRoot applies the directory to this process, and keeps a roster running.
+func (c *coordinator) followRoot(ctx context.Context) error {
+	var current *loadedRoster
+	defer func() {
+		if current != nil {
+			current.stop()
+		}
+	}()
+	var directory *wire.Directory
+	for start := time.Now(); ; {
+		group, root := c.getRoot()
+		if root.Directory != nil && root.Directory != directory {
+			directory = root.Directory
+			c.view.SetGateways(directory.GatewayAddresses, directory.Settings.GetHeartbeatInterval())
+		}
+		if root.Directory != nil {
+			c.setMembers(directory)
+			isCaughtUp := group.GetStatus().Leader != "" || time.Since(start) > catchUpTimeout
+			if isCaughtUp && (current == nil || current.historyVersion != root.Meta.HistoryVersion) {
+				if current != nil {
+					current.stop()
+				}
+				var err error
+				if current, err = c.startRoster(ctx, group, root); err != nil {
+					return err
+				}
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-root.Changed:
+		case <-time.After(followInterval):
+		}
+	}
+}
+
+func (c *coordinator) setMembers(directory *wire.Directory) {
+	for _, group := range c.host.ListGroups() {
+		if int(group.ID()) < len(directory.Groups) {
+			members := directory.Groups[group.ID()]
+			group.SetMembers(members.Voters, members.Learners)
+		}
+	}
+}
+
+func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, root catalog.RootState) (*loadedRoster, error) {
+	loaded := &loadedRoster{historyVersion: root.Meta.HistoryVersion, settings: root.Directory.Settings}
+	getClock := func() *wire.Clock { return group.StateMachine().(*catalog.Root).GetState().Directory.GetClock() }
+	err := group.View(func(reader pebble.Reader) (err error) {
+		loaded.Roster, err = roster.Load(reader, root, getClock, c.view)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load uptime history: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	loaded.ctx, loaded.stop = ctx, func() { cancel(); <-stopped }
+	go func() {
+		defer close(stopped)
+		loaded.Run(ctx, c.changedPeers)
+	}()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.roster = loaded
+	close(c.rosterChanged)
+	c.rosterChanged = make(chan struct{})
+	return loaded, nil
+}
+
+// lead serves a group while this replica leads it, and starts again whenever the roster is replaced.
+func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
+	<-c.opened
+	for ctx.Err() == nil {
+		c.mutex.RLock()
+		current, changed := c.roster, c.rosterChanged
+		c.mutex.RUnlock()
+		if current != nil {
+			serveContext, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(current.ctx, cancel)
+			if group.ID() == wire.RootGroup {
+				c.recordHistory(serveContext, group, current)
+			} else {
+				c.leadShard(serveContext, group, current)
+			}
+			stop()
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func (c *coordinator) registerShardMethods(mux *link.Mux) {
+	wire.Lookup.Handle(mux, c.lookup)
+	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
+	handleOnLeader(c, mux, wire.CommitUpload, (*shardleader.Leader).CommitUpload)
+	handleOnLeader(c, mux, wire.RenewUpload, (*shardleader.Leader).RenewUpload)
+	handleOnLeader(c, mux, wire.ReportCopies, (*shardleader.Leader).ReportCopies)
+	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
+	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
+	handleOnLeader(c, mux, wire.ListCopies, (*shardleader.Leader).ListCopies)
+	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
+}
+
+// handleOnLeader serves a method with the leader of the request's shard, and redirects it on other replicas.
+func handleOnLeader[Request, Response any, Pointer interface {
+	*Request
+	GetShard() uint32
+}](c *coordinator, mux *link.Mux, method link.Method[Request, Response],
+	handler func(*shardleader.Leader, context.Context, Pointer) (*Response, error),
+) {
+	method.Handle(mux, func(ctx context.Context, request *Request) (*Response, error) {
+		if named, ok := any(request).(interface{ GetFileId() []byte }); ok {
+			if _, err := crypt.ParseFileID(named.GetFileId()); err != nil {
+				return nil, link.Errorf(link.CodeInvalid, "%v", err)
+			}
+		}
+		shard := Pointer(request).GetShard()
+		c.mutex.RLock()
+		leader := c.leaders[shard]
+		c.mutex.RUnlock()
+		if leader == nil {
+			return nil, c.makeRedirect(shard)
+		}
+		return handler(leader, ctx, request)
+	})
+}
+
+func (c *coordinator) makeRedirect(shard uint32) error {
+	redirect := &link.Error{Code: link.CodeNotLeader, Message: "coordinator " + c.config.AdvertiseAddress + " does not lead the shard"}
+	if group := c.host.GetGroup(wire.GetShardGroup(shard)); group != nil {
+		if status := group.GetStatus(); !status.IsLeader {
+			redirect.Redirect = status.Leader
+		}
+	}
+	return redirect
+}
+
+func (c *coordinator) leadShard(ctx context.Context, group *consensus.Group, current *loadedRoster) {
+	shard := wire.GetGroupShard(group.ID())
+	leader := shardleader.New(shardleader.Config{
+		Group: group, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
+		Settings: current.settings, Logger: c.config.Logger.With("shard", shard),
+	})
+	c.setLeader(shard, leader)
+	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
+	redirecting := make(chan struct{})
+	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); close(redirecting) })
+	leader.Run(ctx)
+	<-redirecting
+}
+
+func (c *coordinator) setLeader(shard uint32, leader *shardleader.Leader) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaders[shard] = leader
+}
+
+// lookup answers from the local replica when it has the file, and otherwise from the catalog's current state.
+func (c *coordinator) lookup(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	group := c.host.GetGroup(wire.GetShardGroup(request.Shard))
+	if group == nil || group.ID() == wire.RootGroup {
+		return nil, c.makeRedirect(request.Shard)
+	}
+	if !request.Linearizable {
+		if response, err := readLocation(group, request.FileId); err == nil && response.Found {
+			return response, nil
+		}
+	}
+	if err := group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return readLocation(group, request.FileId)
+}
+
+func readLocation(group *consensus.Group, fileID []byte) (*wire.LookupResponse, error) {
+	shard := group.StateMachine().(*catalog.Shard)
+	// The count is read first, so that the record is at least as new.
+	response := &wire.LookupResponse{DeleteCount: shard.GetMeta().GetDeleteCount()}
+	return response, group.View(func(reader pebble.Reader) error {
+		file, err := catalog.ReadFile(reader, fileID)
+		if err != nil || file.State != catalogpb.FileRecord_STATE_COMMITTED {
+			return err
+		}
+		volume := shard.GetVolume(file.VolumeId)
+		if volume == nil {
+			// The commit is not published yet, so no client has been told of it.
+			return nil
+		}
+		response.Found, response.VolumeId = true, volume.ID
+		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
+		response.PeerIds = make([]uint64, 0, len(volume.Holders))
+		for index := range volume.Holders {
+			if holder := &volume.Holders[index]; holder.HasFile(file.Generation) && !volume.Pending.Contains(file.Generation) {
+				response.PeerIds = append(response.PeerIds, holder.PeerID)
+			} else {
+				response.OtherPeerIds = append(response.OtherPeerIds, holder.PeerID)
+			}
+		}
+		return nil
+	})
+}
