@@ -3,8 +3,6 @@ package hub
 import (
 	"context"
 	"crypto/tls"
-	"net"
-	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
@@ -19,8 +17,10 @@ const (
 	// maxPeerRequestSize limits Enroll and Hello.
 	maxPeerRequestSize = 16 << 10
 	maxPeerRequests    = 2
-	// maxPendingConnections limits the connections accepted within the hello timeout that have no session.
-	maxPendingConnections = 1 << 16
+	// maxPendingConnections limits the connections that wait for a Hello.
+	maxPendingConnections = 1 << 14
+	// serverIdleTimeout releases the connection of a server that vanished.
+	serverIdleTimeout = 30 * time.Second
 	// refusalDelay lets the response to a refused request leave before its connection is closed.
 	refusalDelay = time.Second
 )
@@ -32,12 +32,22 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		return link.Options{}, err
 	}
 	if principal.Role == identity.RoleServer {
-		return link.Options{Handler: &serverHandler{hub: h}, IdleTimeout: serverIdleTimeout}, nil
+		return link.Options{Handler: link.CallerFunc(h.serveServer), IdleTimeout: serverIdleTimeout}, nil
 	}
+	if h.pendingCount.Load() >= maxPendingConnections {
+		return link.Options{}, link.Errorf(link.CodeOverloaded,
+			"gateway %s has %d connections without a Hello", h.config.AdvertiseAddress, maxPendingConnections)
+	}
+	handler := &peerHandler{hub: h, principal: principal, verdict: make(chan bool, 1)}
 	options := link.Options{
-		Handler:               &peerHandler{hub: h, principal: principal},
+		Handler:               handler,
 		MaxMessageSize:        maxAnonymousMessageSize,
 		MaxConcurrentRequests: maxPeerRequests,
+		MaxRequestBytes:       maxPeerRequestSize,
+		OnOpen: func(conn *link.Conn) {
+			h.pendingCount.Add(1)
+			h.waitGroup.Go(func() { handler.waitForHello(conn) })
+		},
 	}
 	if principal.Role == identity.RolePeer {
 		options.MaxMessageSize = maxPeerMessageSize
@@ -45,38 +55,61 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 	return options, nil
 }
 
-// serverIdleTimeout releases the connection of a server that vanished.
-const serverIdleTimeout = 30 * time.Second
-
-// serverHandler serves one connection of a gateway, a coordinator or an operator.
-type serverHandler struct {
-	hub          *Hub
-	firstRequest sync.Once
-}
-
-func (s *serverHandler) Call(ctx context.Context, request link.Request) (link.Response, error) {
-	s.firstRequest.Do(func() { s.hub.pending.release(link.GetConn(ctx).RemoteAddr()) })
+// serveServer serves a request of a gateway, a coordinator or an operator.
+func (h *Hub) serveServer(ctx context.Context, request link.Request) (link.Response, error) {
 	switch {
 	case request.Target != 0:
-		return s.hub.forwardRequest(ctx, request)
+		return h.forwardRequest(ctx, request)
 	case request.Method == wire.Probe.ID:
 		return link.Response{}, nil
-	case request.Method == wire.WatchPresence.ID:
-		return s.hub.serverMux.Call(ctx, request)
+	case request.Method == wire.WatchPresence.ID, request.Method == wire.GetLastSeen.ID:
+		return h.serverMux.Call(ctx, request)
 	}
-	return s.hub.config.ServerMux.Call(ctx, request)
+	return h.config.ServerMux.Call(ctx, request)
 }
 
 // peerHandler serves one connection of a peer, or of a client without a certificate.
 type peerHandler struct {
 	hub       *Hub
 	principal identity.Principal
+	// verdict receives true when the connection becomes a session, and false when it is refused. The first counts.
+	verdict chan bool
+}
+
+// waitForHello closes conn unless it becomes a session within the hello timeout.
+func (p *peerHandler) waitForHello(conn *link.Conn) {
+	defer p.hub.pendingCount.Add(-1)
+	timer := time.NewTimer(p.hub.timeouts.hello)
+	defer timer.Stop()
+	for verdict := p.verdict; ; verdict = nil {
+		select {
+		case <-conn.Done():
+			return
+		case <-timer.C:
+			_ = conn.Close()
+			return
+		case isAdmitted := <-verdict:
+			if isAdmitted {
+				return
+			}
+			timer.Reset(refusalDelay)
+		}
+	}
+}
+
+func (p *peerHandler) reportVerdict(isAdmitted bool) {
+	select {
+	case p.verdict <- isAdmitted:
+	default:
+	}
 }
 
 func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Response, error) {
 	response, err := p.dispatchRequest(ctx, request)
 	if code := link.GetCode(err); code == link.CodeDenied || code == link.CodeConflict {
-		p.hub.pending.shortenTimeout(link.GetConn(ctx).RemoteAddr(), refusalDelay)
+		p.reportVerdict(false)
+	} else if err == nil && request.Method == wire.Hello.ID {
+		p.reportVerdict(true)
 	}
 	return response, err
 }
@@ -95,87 +128,4 @@ func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request)
 	wire.Enroll.Handle(mux, p.enrollPeer)
 	wire.Hello.Handle(mux, p.admitPeer)
 	return mux.Call(ctx, request)
-}
-
-// trackingListener registers every accepted connection as pending.
-type trackingListener struct {
-	net.Listener
-	pending *pendingConnections
-	timeout time.Duration
-}
-
-func (l *trackingListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil || l.pending.add(conn, l.timeout) {
-			return conn, err
-		}
-		_ = conn.Close()
-	}
-}
-
-// pendingConnections closes each connection that is not released within its timeout.
-type pendingConnections struct {
-	mutex sync.Mutex
-	// connections is keyed by remote address.
-	connections map[string]*pendingConnection
-}
-
-type pendingConnection struct {
-	conn     net.Conn
-	timer    *time.Timer
-	deadline time.Time
-}
-
-// add returns false when maxPendingConnections are pending.
-func (p *pendingConnections) add(conn net.Conn, timeout time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.connections) >= maxPendingConnections {
-		return false
-	}
-	if p.connections == nil {
-		p.connections = make(map[string]*pendingConnection)
-	}
-	key := conn.RemoteAddr().String()
-	entry := &pendingConnection{conn: conn, deadline: time.Now().Add(timeout)}
-	entry.timer = time.AfterFunc(timeout, func() {
-		_ = conn.Close()
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.connections[key] == entry {
-			delete(p.connections, key)
-		}
-	})
-	p.connections[key] = entry
-	return true
-}
-
-func (p *pendingConnections) release(remoteAddress net.Addr) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	key := remoteAddress.String()
-	if entry := p.connections[key]; entry != nil {
-		entry.timer.Stop()
-		delete(p.connections, key)
-	}
-}
-
-func (p *pendingConnections) shortenTimeout(remoteAddress net.Addr, timeout time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if entry := p.connections[remoteAddress.String()]; entry != nil && time.Until(entry.deadline) > timeout {
-		entry.deadline = time.Now().Add(timeout)
-		entry.timer.Reset(timeout)
-	}
-}
-
-func (p *pendingConnections) closeAll() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, entry := range p.connections {
-		entry.timer.Stop()
-		_ = entry.conn.Close()
-	}
-	clear(p.connections)
 }

@@ -89,7 +89,6 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 			return nil, err
 		}
 	}
-	h.pending.release(conn.RemoteAddr())
 	return &wire.HelloResponse{
 		GatewayAddresses:    settings.gatewayAddresses,
 		HeartbeatIntervalMs: settings.heartbeatInterval.Milliseconds(),

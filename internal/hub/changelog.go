@@ -15,6 +15,8 @@ const (
 	changeLogCapacity = 1 << 14
 	// batchDelay lets changes accumulate before a watch is answered.
 	batchDelay = 20 * time.Millisecond
+	// maxDepartures is the number of departed peers that are remembered at least; twice as many are at most.
+	maxDepartures = 1 << 18
 )
 
 // changeLog is the set of online peers and a ring of its latest changes.
@@ -23,6 +25,8 @@ type changeLog struct {
 	incarnation uint64
 	isSettled   bool
 	online      map[uint64]*wire.PeerPresence
+	// departures holds when peers were last online. When it is full, it replaces olderDepartures.
+	departures, olderDepartures map[uint64]time.Time
 	// cursor counts the changes. Change i is entries[i%len(entries)]: a peer's presence, or nil for settling.
 	cursor  uint64
 	entries []*wire.PeerPresence
@@ -32,9 +36,10 @@ type changeLog struct {
 
 func newChangeLog(capacity int) *changeLog {
 	log := &changeLog{
-		online:  make(map[uint64]*wire.PeerPresence),
-		entries: make([]*wire.PeerPresence, capacity),
-		changed: make(chan struct{}),
+		online:     make(map[uint64]*wire.PeerPresence),
+		departures: make(map[uint64]time.Time),
+		entries:    make([]*wire.PeerPresence, capacity),
+		changed:    make(chan struct{}),
 	}
 	log.startIncarnation()
 	return log
@@ -65,6 +70,10 @@ func (l *changeLog) append(presence *wire.PeerPresence) {
 		l.appendEntry(presence)
 	case l.online[presence.PeerId] != nil:
 		delete(l.online, presence.PeerId)
+		if len(l.departures) >= maxDepartures {
+			l.olderDepartures, l.departures = l.departures, make(map[uint64]time.Time)
+		}
+		l.departures[presence.PeerId] = time.Now()
 		l.appendEntry(&wire.PeerPresence{PeerId: presence.PeerId})
 	}
 }
@@ -108,6 +117,21 @@ func (l *changeLog) readChanges(request *wire.WatchPresenceRequest) *wire.WatchP
 		}
 	}
 	return response
+}
+
+// getLastSeen serves GetLastSeen.
+func (l *changeLog) getLastSeen(_ context.Context, request *wire.LastSeenRequest) (*wire.LastSeenResponse, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if l.online[request.PeerId] != nil {
+		return &wire.LastSeenResponse{Seen: true}, nil
+	}
+	for _, departures := range []map[uint64]time.Time{l.departures, l.olderDepartures} {
+		if departedAt, ok := departures[request.PeerId]; ok {
+			return &wire.LastSeenResponse{Seen: true, AbsenceMs: time.Since(departedAt).Milliseconds()}, nil
+		}
+	}
+	return &wire.LastSeenResponse{}, nil
 }
 
 // watchPresence serves WatchPresence.

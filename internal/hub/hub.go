@@ -42,8 +42,9 @@ type Hub struct {
 	view      *presence.View
 	log       *changeLog
 	serverMux *link.Mux
-	pending   pendingConnections
 	sessions  sync.Map // peer ID to *session
+	// pendingCount is the number of connections that wait for a Hello.
+	pendingCount atomic.Int64
 
 	settings atomic.Pointer[settings]
 	// settingsMutex serializes SetDirectory.
@@ -63,7 +64,7 @@ type Hub struct {
 
 // timeouts are the durations that do not depend on the heartbeat interval.
 type timeouts struct {
-	// hello is the time from accepting a connection to its Hello, or to a server's first request.
+	// hello is the time from accepting a connection to its Hello.
 	hello time.Duration
 	// reconnect is the longest time that a peer waits between attempts to connect.
 	reconnect time.Duration
@@ -97,6 +98,7 @@ func New(config Config) *Hub {
 		settingsChanged: make(chan struct{}, 1),
 	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
+	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
 	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux)
 	return h
 }
@@ -110,14 +112,12 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.mutex.Unlock()
 	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
 
-	tracked := &trackingListener{Listener: listener, pending: &h.pending, timeout: h.timeouts.hello}
-	err := link.Serve(ctx, tracked, h.config.Authority.NewServerTLS(), h.acceptConnection)
+	err := link.Serve(ctx, listener, h.config.Authority.NewServerTLS(), h.acceptConnection)
 
 	h.mutex.Lock()
 	cancel()
 	h.mutex.Unlock()
 	h.waitGroup.Wait()
-	h.pending.closeAll()
 	h.view.Close()
 	return err
 }

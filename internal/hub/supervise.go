@@ -37,8 +37,8 @@ func (h *Hub) startIncarnation(now time.Time) {
 	h.log.startIncarnation()
 }
 
-// checkSuspension starts a new incarnation when this process has not run for a heartbeat interval, in which case
-// peers may have closed their connections. It runs before every publication, because after a suspension those
+// checkSuspension starts a new incarnation when this process has not run for 1.5 heartbeat intervals, after
+// which peers may close their connections. It runs before every publication, because after a suspension those
 // connections can fail before the next tick. It requires h.mutex.
 func (h *Hub) checkSuspension(now time.Time) {
 	o := &h.observer
@@ -47,7 +47,7 @@ func (h *Hub) checkSuspension(now time.Time) {
 	}
 	// The monotonic clock may stop while the machine sleeps, so the wall clock is compared too.
 	gap := max(now.Sub(o.lastTickAt), now.Round(0).Sub(o.lastTickAt.Round(0)))
-	if gap > h.settings.Load().heartbeatInterval {
+	if gap > h.settings.Load().heartbeatInterval*3/2 {
 		h.config.Logger.Warn("gateway was suspended; absent peers are unknown until they have had time to reconnect", "duration", gap)
 		o.lastTickAt, o.resumedAt = now, now
 		h.startIncarnation(now)
@@ -107,8 +107,9 @@ func (h *Hub) checkSessions() (silent []*session) {
 	now, o := time.Now(), &h.observer
 	h.checkSuspension(now)
 	o.lastTickAt = now
+	hasJustResumed := now.Sub(o.resumedAt) < silenceIntervals*interval
 	switch {
-	case !o.isIsolated && activeCount == 0 && overdueCount >= minIsolatedSessions:
+	case !o.isIsolated && !hasJustResumed && activeCount == 0 && overdueCount >= minIsolatedSessions:
 		h.config.Logger.Warn("every peer is silent; this gateway may have lost its network", "peer_count", overdueCount)
 		o.isIsolated = true
 		h.startIncarnation(now)
@@ -125,7 +126,7 @@ func (h *Hub) checkSessions() (silent []*session) {
 	if settings.isRegistered && !o.isIsolated && excess >= 0 && (!isGrowing || excess >= maxSettleExtension) {
 		h.log.markSettled()
 	}
-	if now.Sub(o.resumedAt) < silenceIntervals*interval {
+	if hasJustResumed {
 		return nil
 	}
 	return silent
