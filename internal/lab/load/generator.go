@@ -16,6 +16,8 @@ const (
 	maxViolationExamples = 10
 	// maxSleep bounds the time that a scheduler takes to notice cancellation.
 	maxSleep = 100 * time.Millisecond
+	// connectionHeadroom is the stall that the connections opened before a run can absorb.
+	connectionHeadroom = 50 * time.Millisecond
 )
 
 // Second words of the PCG seeds, which give each use of Options.Seed its own sequence.
@@ -96,8 +98,10 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	if g.options.ReadRate > 0 && len(g.ranking.listFiles()) == 0 {
 		return nil, errors.New("no file is stored; call Preload before Run")
 	}
+	g.openConnections(ctx)
 	results := newRecorder(&g.options)
 	results.sampleStatus(g)
+	results.start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() { g.generateReads(ctx, results) })
 	group.Go(func() { g.generateUploads(ctx, results) })
@@ -112,6 +116,17 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	}
 	report.Violations = g.GetViolations()
 	return report, nil
+}
+
+// openConnections fills the pools before the clock starts, so that a run does not begin with a burst of dials.
+func (g *Generator) openConnections(ctx context.Context) {
+	deadline := time.Now().Add(dialTimeout)
+	count := min(int(g.options.ReadRate*connectionHeadroom.Seconds()), g.options.MaxInFlight)
+	// A failure is not an error here: the run reports its effect.
+	_ = forEachIndex(ctx, count, func(_ context.Context, index int) error {
+		isHealthy(g.pools[index%len(g.pools)], deadline)
+		return nil
+	})
 }
 
 type scheduledRead struct {

@@ -27,6 +27,7 @@ type recorder struct {
 
 func newRecorder(options *Options) *recorder {
 	r := &recorder{
+		start:        time.Now(),
 		hourDuration: time.Duration(math.Ceil(min(float64(time.Hour)/options.TimeScale, math.MaxInt64/2))),
 		readLatency:  newHistogram(3), uploadLatency: newHistogram(3), scheduleLag: newHistogram(2),
 		report: Report{MissCauses: map[string]int64{}, RefusalCauses: map[string]int64{}},
@@ -35,7 +36,6 @@ func newRecorder(options *Options) *recorder {
 		r.report.Hours = append(r.report.Hours, HourReport{Hour: hour})
 		r.hourLatencies = append(r.hourLatencies, newHistogram(2))
 	}
-	r.start = time.Now()
 	return r
 }
 

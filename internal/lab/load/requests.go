@@ -112,10 +112,14 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 	return result
 }
 
+// isHealthy requests /healthz on a new connection, which then joins the pool.
 func isHealthy(pool *gatewayPool, deadline time.Time) bool {
-	pool.closeIdleConnections()
+	conn, err := pool.dialConnection(deadline)
+	if err != nil {
+		return false
+	}
 	var status int
-	err := pool.sendRequest(&request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
+	err = pool.sendOnConnection(conn, &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
 		status = response.StatusCode
 		_, err := readSmallBody(response)
 		return err

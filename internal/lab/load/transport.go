@@ -83,6 +83,10 @@ func (p *gatewayPool) acquireConnection(deadline time.Time) (*connection, error)
 		_ = conn.Close()
 		p.closeIdleConnections()
 	}
+	return p.dialConnection(deadline)
+}
+
+func (p *gatewayPool) dialConnection(deadline time.Time) (*connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
 	dial := dialer.DialContext
 	if p.useTLS {
@@ -92,7 +96,7 @@ func (p *gatewayPool) acquireConnection(deadline time.Time) (*connection, error)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 16<<10)}, nil
+	return &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 32<<10)}, nil
 }
 
 func (p *gatewayPool) closeIdleConnections() {
@@ -111,6 +115,11 @@ func (p *gatewayPool) sendRequest(r *request, deadline time.Time) error {
 	if err != nil {
 		return err
 	}
+	return p.sendOnConnection(conn, r, deadline)
+}
+
+// sendOnConnection returns conn to the pool, or closes it.
+func (p *gatewayPool) sendOnConnection(conn *connection, r *request, deadline time.Time) error {
 	reusable, err := p.runExchange(conn, r, deadline)
 	if !reusable {
 		_ = conn.Close()

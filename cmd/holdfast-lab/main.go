@@ -1,0 +1,9 @@
+// Command holdfast-lab generates churn traces, replays them against a local cluster, and measures it under load.
+package main
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/labcli"
+)
+
+func main() { cliutil.Main(labcli.NewRootCommand()) }

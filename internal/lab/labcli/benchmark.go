@@ -1,0 +1,49 @@
+package labcli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/mainjob"
+)
+
+func newBenchmarkCommand() *cobra.Command {
+	return configureMainJob(&cobra.Command{
+		Use:   "benchmark",
+		Short: "Run the main job: checked reads and uploads through replayed churn",
+		Long: `Starts a local cluster, preloads files, and sends load while the trace is replayed. It samples acknowledgements and
+peers' disks, and finally reads every acknowledged file through restarted gateways.
+
+Exits with status 1 after any violation.`,
+	}, mainjob.NewBenchmarkOptions())
+}
+
+// configureMainJob gives command the benchmark's flags and action, with options as the defaults.
+func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&options.TraceDirectory, "trace", "", "directory of the trace (default: a trace generated from --seed)")
+	flags.StringVar(&options.Replay.Directory, "directory", "", "new directory that keeps the cluster's data and logs (default: a temporary one)")
+	flags.IntVar(&options.DiskScanCount, "disk-scans", options.DiskScanCount, "checks of the copy limit on peers' disks during churn; one more follows the audit")
+	settingsFlags := addReplayFlags(flags, &options.Replay)
+	addTrafficFlags(flags, &options.Load)
+
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := completeReplayOptions(&options.Replay, settingsFlags, options.Load.MeanFileSize); err != nil {
+			return err
+		}
+		if err := options.Validate(); err != nil {
+			return cliutil.WithExitCode(cliutil.ExitUsage, err)
+		}
+		options.Logger = newProgressLogger(command)
+		report, err := mainjob.Run(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		if err := printReport(command, report); err != nil {
+			return err
+		}
+		return report.Violations.Err()
+	}
+	return command
+}

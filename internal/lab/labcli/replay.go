@@ -1,0 +1,124 @@
+package labcli
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/load"
+	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+func newReplayCommand() *cobra.Command {
+	options := replay.NewDefaultOptions()
+	options.BasePort = localcluster.DefaultBasePort
+	var (
+		traceDirectory string
+		waitsForSignal bool
+	)
+	command := &cobra.Command{
+		Use:   "replay --trace DIR --directory DIR",
+		Short: "Run a local cluster whose peer processes follow a churn trace",
+		Long: `Starts a local cluster, writes DIR/cluster.json, imports the warm-up days as history, and then starts and ends peer
+processes as the trace says. Half of the departures are silent. When the hours end, it starts every peer that has not
+left permanently, prints its report, and runs until SIGINT or SIGTERM.`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
+	flags.StringVar(&options.Directory, "directory", "", "new directory for the cluster's data and cluster.json")
+	flags.BoolVar(&options.PublicRead, "public-read", false, "allow reads without a token")
+	flags.BoolVar(&waitsForSignal, "wait-for-signal", false, "start churn at SIGUSR1, so that files can be loaded first")
+	settingsFlags := addReplayFlags(flags, &options)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("trace"), command.MarkFlagRequired("directory")))
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := completeReplayOptions(&options, settingsFlags, load.DefaultMeanFileSize); err != nil {
+			return err
+		}
+		options.Logger = newProgressLogger(command)
+		var startSignals chan os.Signal
+		if waitsForSignal {
+			// The handler is installed before cluster.json appears, which tells a script that it may send the signal.
+			startSignals = make(chan os.Signal, 1)
+			if err := notifyStartSignal(startSignals); err != nil {
+				return err
+			}
+			defer signal.Stop(startSignals)
+		}
+		source, err := trace.Load(traceDirectory, options.Seed)
+		if err != nil {
+			return err
+		}
+		return runReplay(command, source, options, startSignals)
+	}
+	return command
+}
+
+func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.SettingsFlags {
+	flags.IntVar(&options.PeerCount, "peers", options.PeerCount, "peers, chosen from the members during the replayed hours; 0 selects all")
+	flags.Float64Var(&options.TimeScale, "time-scale", options.TimeScale, "trace seconds per real second")
+	flags.Float64Var(&options.WarmupDays, "warmup-days", options.WarmupDays, "days at the trace's start that are imported as history")
+	flags.Float64Var(&options.Hours, "hours", options.Hours, "trace hours replayed after the warm-up; 0 selects the rest of the trace")
+	flags.Float64Var(&options.UplinkScale, "uplink-scale", options.UplinkScale, "factor applied to every peer's uplink limit")
+	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of the cluster's ports; 0 selects free ports")
+	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
+	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
+	flags.Var((*cliutil.ByteSize)(&options.GatewayCacheBytes), "gateway-cache-bytes", "size of each gateway's cache; 0 disables it")
+	flags.StringVar(&options.Settings.Policy, "policy", "holdfast", "placement and repair policy")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice but file content")
+	flags.StringVar(&options.Executable, "executable", "", "path of the holdfast program (default: beside this program, or on PATH)")
+	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
+	volumeFlag := flags.Lookup("max-volume-bytes")
+	volumeFlag.DefValue = "0"
+	volumeFlag.Usage += " (default: 256MiB times the mean file size over 1.5MB)"
+	return settingsFlags
+}
+
+// completeReplayOptions sets the defaults that depend on other flags, and returns a usage error for invalid values.
+func completeReplayOptions(options *replay.Options, settingsFlags *cliutil.SettingsFlags, meanFileSize int64) error {
+	options.Settings.ReplicaCount = localcluster.ChooseReplicaCount(options.CoordinatorCount)
+	options.Settings.MaxVolumeBytes = replay.ScaleVolumeBytes(meanFileSize)
+	if err := settingsFlags.Apply(options.Settings); err != nil {
+		return err
+	}
+	return cliutil.WithExitCode(cliutil.ExitUsage, options.Validate())
+}
+
+// runReplay treats SIGINT and SIGTERM as a normal end once the cluster is up. A nil startSignals starts churn at once.
+func runReplay(command *cobra.Command, source *trace.Trace, options replay.Options, startSignals <-chan os.Signal) error {
+	ctx := command.Context()
+	running, err := replay.Start(ctx, source, options)
+	if err != nil {
+		return err
+	}
+	defer running.Stop()
+	if startSignals != nil {
+		options.Logger.Info("cluster is ready; send SIGUSR1 to start churn", "pid", os.Getpid())
+		select {
+		case <-startSignals:
+		case <-ctx.Done():
+		}
+	}
+	if err = running.Run(ctx); err == nil {
+		err = running.Finish()
+	}
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	report := running.BuildReport()
+	if err := printReport(command, &report); err != nil {
+		return err
+	}
+	if ctx.Err() == nil {
+		options.Logger.Info("churn ended; the cluster runs until SIGINT or SIGTERM")
+		<-ctx.Done()
+	}
+	return nil
+}

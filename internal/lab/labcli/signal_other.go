@@ -1,0 +1,14 @@
+//go:build !unix
+
+package labcli
+
+import (
+	"os"
+	"runtime"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+func notifyStartSignal(chan<- os.Signal) error {
+	return cliutil.UsageErrorf("--wait-for-signal needs SIGUSR1, which %s does not have", runtime.GOOS)
+}

@@ -1,0 +1,44 @@
+package labcli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+)
+
+func newTraceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "trace", Short: "Work with churn traces"}
+	command.AddCommand(newTraceGenerateCommand())
+	return command
+}
+
+func newTraceGenerateCommand() *cobra.Command {
+	options := trace.GenerateOptions{PeerCount: 1000, Days: 30, Seed: 1}
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "generate --output-directory DIR",
+		Short: "Generate a trace with the archive's daily churn",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.Validate(); err != nil {
+				return cliutil.WithExitCode(cliutil.ExitUsage, err)
+			}
+			generated := trace.Generate(options)
+			if err := generated.Save(outputDirectory); err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Wrote %d peers over %d days to %s\n", len(generated.Peers), options.Days, outputDirectory)
+			return cliutil.PrintResult(command, generated.ComputeStatistics(), text)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.PeerCount, "peers", options.PeerCount, "members at any time; turnover adds more")
+	flags.IntVar(&options.Days, "days", options.Days, "length of the trace")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generator")
+	flags.StringVar(&outputDirectory, "output-directory", "", "directory that receives peers.csv and sessions.csv")
+	cobra.CheckErr(command.MarkFlagRequired("output-directory"))
+	return command
+}

@@ -1,0 +1,143 @@
+// Package replay starts a local cluster and starts and ends its peer processes as a churn trace says.
+//
+// The trace's first days are the warm-up, which is imported as uptime history; the hours after it are the window,
+// which is replayed in compressed time. The cluster's policy clock is stopped at the end of the warm-up until churn
+// starts, runs at the time scale during the window, and runs in real time afterwards.
+// A Replay's Run, Finish and Stop are called in that order, one at a time; its other methods are safe for concurrent use.
+package replay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	day = 24 * time.Hour
+	// missedHeartbeatCount is the number of silent heartbeat intervals after which a gateway closes a connection.
+	missedHeartbeatCount = 3
+	// archiveMeanFileSize is the mean file size for which the default volume size is chosen.
+	archiveMeanFileSize = 1_500_000
+	minVolumeBytes      = 64 << 10
+	maxTraceDays        = 3650
+
+	metadataFileName = "replay.json"
+	metadataVersion  = 1
+)
+
+// Options describes a replay.
+type Options struct {
+	// Directory receives the cluster's data. It must not hold an earlier cluster.
+	Directory string `json:"-"`
+	// Executable is the holdfast program; empty selects the one beside this program.
+	Executable string `json:"-"`
+	// BasePort is the cluster's first port; 0 selects free ports.
+	BasePort int `json:"-"`
+	// PeerCount is the number of peers, chosen from the members during the window; 0 selects all of them.
+	PeerCount  int     `json:"peers"`
+	WarmupDays float64 `json:"warmup_days"`
+	// Hours is the length of the window; 0 selects the rest of the trace.
+	Hours float64 `json:"hours"`
+	// TimeScale is trace seconds per real second.
+	TimeScale        float64 `json:"time_scale"`
+	UplinkScale      float64 `json:"uplink_scale"`
+	GatewayCount     int     `json:"gateways"`
+	CoordinatorCount int     `json:"coordinators"`
+	// GatewayCacheBytes is the size of each gateway's cache; 0 disables it.
+	GatewayCacheBytes int64          `json:"gateway_cache_bytes"`
+	PublicRead        bool           `json:"-"`
+	Settings          *wire.Settings `json:"settings"`
+	// Seed determines the choice of peers and of silent departures.
+	Seed uint64 `json:"seed"`
+	// Logger receives progress; nil discards it.
+	Logger *slog.Logger `json:"-"`
+}
+
+// NewDefaultOptions returns the defaults of the replay command, apart from the directory, port and volume size.
+func NewDefaultOptions() Options {
+	settings := wire.NewDefaultSettings()
+	settings.HeartbeatIntervalMs = 250
+	return Options{
+		WarmupDays: 7, Hours: 24, TimeScale: 720, UplinkScale: 1, GatewayCount: 2, CoordinatorCount: 1,
+		GatewayCacheBytes: 16 << 20, Settings: settings, Seed: 1,
+	}
+}
+
+// ScaleVolumeBytes returns the maximum volume size that holds as many files of meanFileSize as the archive's volumes do.
+func ScaleVolumeBytes(meanFileSize int64) int64 {
+	defaultBytes := wire.NewDefaultSettings().MaxVolumeBytes
+	return max(minVolumeBytes, defaultBytes*min(meanFileSize, archiveMeanFileSize)/archiveMeanFileSize)
+}
+
+// Validate returns an error that names the first parameter that is out of range.
+func (o *Options) Validate() error {
+	switch {
+	case o.PeerCount < 0:
+		return fmt.Errorf("peers is %d; expected at least 0", o.PeerCount)
+	case !(o.WarmupDays >= 0 && o.WarmupDays <= maxTraceDays):
+		return fmt.Errorf("warm-up days is %v; expected 0 to %d", o.WarmupDays, maxTraceDays)
+	case !(o.Hours >= 0 && o.Hours <= 24*maxTraceDays):
+		return fmt.Errorf("hours is %v; expected 0 to %d", o.Hours, 24*maxTraceDays)
+	case !(o.TimeScale >= 1 && o.TimeScale <= 1e6):
+		return fmt.Errorf("time scale is %v; expected 1 to 1000000", o.TimeScale)
+	case !(o.UplinkScale > 0 && o.UplinkScale <= 1e6):
+		return fmt.Errorf("uplink scale is %v; expected more than 0 and at most 1000000", o.UplinkScale)
+	case o.GatewayCount < 1:
+		return fmt.Errorf("gateways is %d; expected at least 1", o.GatewayCount)
+	case o.CoordinatorCount < 1:
+		return fmt.Errorf("coordinators is %d; expected at least 1", o.CoordinatorCount)
+	}
+	return o.Settings.Validate()
+}
+
+// GetWarmupDuration returns the trace time at which the window starts.
+func (o *Options) GetWarmupDuration() time.Duration {
+	return time.Duration(math.Round(o.WarmupDays * float64(day)))
+}
+
+// GetWindowDuration returns Hours as a duration of trace time.
+func (o *Options) GetWindowDuration() time.Duration {
+	return time.Duration(math.Round(o.Hours * float64(time.Hour)))
+}
+
+// ConvertToRealDuration returns the real time in which traceDuration is replayed.
+func (o *Options) ConvertToRealDuration(traceDuration time.Duration) time.Duration {
+	return time.Duration(float64(traceDuration) / o.TimeScale)
+}
+
+func (o *Options) getDetectionTime() time.Duration {
+	return missedHeartbeatCount * o.Settings.GetHeartbeatInterval()
+}
+
+// metadata is the content of replay.json, which lies beside cluster.json.
+type metadata struct {
+	Version   int     `json:"version"`
+	TimeScale float64 `json:"time_scale"`
+}
+
+// LoadTimeScale returns the time scale of the replay in directory, or 1 when its cluster is not a replay.
+func LoadTimeScale(directory string) (float64, error) {
+	path := filepath.Join(directory, metadataFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 1, nil
+	} else if err != nil {
+		return 0, err
+	}
+	var content metadata
+	if err := json.Unmarshal(data, &content); err != nil {
+		return 0, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if content.Version != metadataVersion {
+		return 0, fmt.Errorf("version of %s is %d; expected %d", path, content.Version, metadataVersion)
+	}
+	return content.TimeScale, nil
+}

@@ -1,0 +1,118 @@
+package replay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const unlabelledNetworkPrefix = "unlabelled-"
+
+// plan is everything that a replay does to its peers. It depends only on the trace and the options.
+type plan struct {
+	// start and end delimit the window, in trace time.
+	start, end  time.Duration
+	peers       []peerPlan
+	isResampled bool
+}
+
+type peerPlan struct {
+	spec *wire.PeerSpec
+	// history has the sessions that started by the window's start. The last may extend beyond it.
+	history       []trace.Session
+	onlineAtStart bool
+	// events alternate between arrivals and departures inside the window.
+	events []peerEvent
+	// returnsAfterEnd is false for a peer that has left permanently by the window's end.
+	returnsAfterEnd bool
+	// wipedAfterEnd is set when the peer is offline at the window's end and its next session has an empty disk.
+	wipedAfterEnd bool
+}
+
+type peerEvent struct {
+	time                  time.Duration
+	online, wiped, silent bool
+}
+
+func buildPlan(source *trace.Trace, options *Options) (*plan, error) {
+	p := &plan{start: options.GetWarmupDuration(), end: source.Duration}
+	if options.Hours > 0 {
+		p.end = p.start + options.GetWindowDuration()
+	}
+	if p.end > source.Duration || p.start >= p.end {
+		return nil, fmt.Errorf("warm-up days %v and hours %v do not fit in the trace's %.2f days", options.WarmupDays, options.Hours, source.Duration.Hours()/24)
+	}
+	members := p.listMembers(source)
+	if len(members) == 0 {
+		return nil, fmt.Errorf("the trace has no member between %v and %v", p.start, p.end)
+	}
+	for sampleCount := len(source.Peers); len(members) < options.PeerCount; {
+		sampleCount = sampleCount*options.PeerCount/len(members) + 1
+		members, p.isResampled = p.listMembers(source.Resample(sampleCount, options.Seed)), true
+	}
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	if options.PeerCount > 0 {
+		members = members[:options.PeerCount]
+	}
+	for index, member := range members {
+		peer := p.planPeer(member.Sessions, source.Duration-options.Settings.GetDepartureTimeout(), random)
+		peer.spec = buildPeerSpec(index, member, options.UplinkScale)
+		p.peers = append(p.peers, peer)
+	}
+	return p, nil
+}
+
+// listMembers returns the peers that have joined before the window's end and have a session after its start.
+func (p *plan) listMembers(source *trace.Trace) []trace.Peer {
+	return slices.DeleteFunc(slices.Clone(source.Peers), func(peer trace.Peer) bool {
+		return len(peer.Sessions) == 0 || peer.Sessions[0].Start >= p.end || peer.Sessions[len(peer.Sessions)-1].End <= p.start
+	})
+}
+
+// planPeer treats a last session that ends before permanentDepartureLimit as a permanent departure.
+// After that limit, the trace ends too soon to tell, and the peer is assumed to return.
+func (p *plan) planPeer(sessions []trace.Session, permanentDepartureLimit time.Duration, random *rand.Rand) peerPlan {
+	lastEnd := sessions[len(sessions)-1].End
+	peer := peerPlan{returnsAfterEnd: lastEnd >= p.end || lastEnd > permanentDepartureLimit}
+	for _, session := range sessions {
+		if session.Start >= p.end {
+			peer.wipedAfterEnd = session.Wiped
+			break
+		}
+		if session.Start <= p.start {
+			peer.history = append(peer.history, session)
+			peer.onlineAtStart = session.End > p.start
+		} else {
+			peer.events = append(peer.events, peerEvent{time: session.Start, online: true, wiped: session.Wiped})
+		}
+		if session.End >= p.end {
+			break
+		}
+		if session.End > p.start {
+			peer.events = append(peer.events, peerEvent{time: session.End, silent: random.IntN(2) == 0})
+		}
+	}
+	return peer
+}
+
+func buildPeerSpec(index int, peer trace.Peer, uplinkScale float64) *wire.PeerSpec {
+	spec := &wire.PeerSpec{Name: fmt.Sprintf("peer-%d", index), Network: peer.ISP, QuotaBytes: peer.CapacityBytes}
+	if peer.UplinkBytesPerSecond > 0 {
+		spec.UplinkBytesPerSecond = max(1, int64(float64(peer.UplinkBytesPerSecond)*uplinkScale))
+	}
+	if spec.Network == "" {
+		// The gateway would substitute the address prefix, which all peers on loopback share.
+		spec.Network = fmt.Sprint(unlabelledNetworkPrefix, index)
+	}
+	if peer.HasTimeZone {
+		spec.TimeZoneMinutes = proto.Int32(int32(peer.TimeZoneMinutes))
+	}
+	return spec
+}

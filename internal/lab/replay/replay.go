@@ -1,0 +1,190 @@
+package replay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	manifestInterval = 250 * time.Millisecond
+	rootCallTimeout  = time.Minute
+)
+
+// Replay is a running cluster whose peers follow a trace.
+type Replay struct {
+	options Options
+	driver  *churnDriver
+	cluster *localcluster.Cluster
+	// origin is the policy time of trace time 0.
+	origin time.Time
+}
+
+// Start starts the servers, imports the warm-up, and starts the peers that are online at its end.
+// It returns when uploads are accepted, with policy time stopped. The caller must call Stop.
+func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	p, err := buildPlan(source, &options)
+	if err != nil {
+		return nil, err
+	}
+	if options.Executable == "" {
+		if options.Executable, err = localcluster.FindExecutable(); err != nil {
+			return nil, err
+		}
+	}
+	if err := createDirectory(&options); err != nil {
+		return nil, err
+	}
+	r := &Replay{options: options, origin: computePolicyOrigin(time.Now())}
+	r.driver = newChurnDriver(p, &r.options)
+	clusterOptions := localcluster.Options{
+		Directory: options.Directory, Executable: options.Executable, BasePort: options.BasePort,
+		GatewayCount: options.GatewayCount, CoordinatorCount: options.CoordinatorCount, Settings: options.Settings,
+		GatewayCacheBytes: options.GatewayCacheBytes, PublicRead: options.PublicRead, BeforePeers: r.importWarmup,
+		Logger: options.Logger,
+	}
+	if options.GatewayCacheBytes == 0 {
+		clusterOptions.GatewayCacheBytes = -1 // localcluster reads 0 as the gateway's default.
+	}
+	for _, peer := range p.peers {
+		clusterOptions.Peers = append(clusterOptions.Peers, localcluster.PeerOptions{Spec: peer.spec, Stopped: !peer.onlineAtStart})
+	}
+	report := r.BuildReport()
+	options.Logger.Info("starting cluster", "peers", report.PeerCount, "online", report.OnlineAtStartCount, "directory", options.Directory)
+	if r.cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
+		return nil, err
+	}
+	r.driver.nodes = r.cluster
+	return r, nil
+}
+
+func createDirectory(options *Options) error {
+	if options.Directory == "" {
+		return errors.New("directory is empty; expected a path for the cluster's data")
+	}
+	for _, name := range []string{metadataFileName, "cluster.json", "layout.json"} {
+		if _, err := os.Stat(filepath.Join(options.Directory, name)); err == nil {
+			return fmt.Errorf("directory %s already contains %s; a replay needs a new directory", options.Directory, name)
+		}
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return err
+	}
+	data, err := json.Marshal(metadata{Version: metadataVersion, TimeScale: options.TimeScale})
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(filepath.Join(options.Directory, metadataFileName), data, 0o644)
+}
+
+// importWarmup stops policy time at the end of the warm-up before it imports the history, which is then in the past.
+func (r *Replay) importWarmup(ctx context.Context, cluster *localcluster.Cluster) error {
+	start := time.Now()
+	if err := r.setClockScale(ctx, cluster, 0, start); err != nil {
+		return err
+	}
+	p := r.driver.plan
+	peerIDs := make([]uint64, len(p.peers))
+	for index, peer := range p.peers {
+		peerIDs[index] = cluster.GetPeerID(peer.spec.Name)
+	}
+	for _, request := range splitHistory(p.buildHistory(r.origin, peerIDs)) {
+		callContext, cancel := context.WithTimeout(ctx, rootCallTimeout)
+		_, err := wire.ImportHistory.Call(callContext, cluster.Client().GetLeader(wire.RootGroup), request)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("import warm-up history: %w", err)
+		}
+	}
+	r.options.Logger.Info("imported warm-up history", "days", r.options.WarmupDays, "duration", time.Since(start).Round(time.Millisecond))
+	return nil
+}
+
+func (r *Replay) setClockScale(ctx context.Context, cluster *localcluster.Cluster, scale float64, now time.Time) error {
+	clock := &wire.Clock{RealMs: now.UnixMilli(), PolicyMs: r.origin.Add(r.driver.setScale(scale, now)).UnixMilli(), Scale: scale}
+	ctx, cancel := context.WithTimeout(ctx, rootCallTimeout)
+	defer cancel()
+	if _, err := wire.UpdateDirectory.Call(ctx, cluster.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{Clock: clock}); err != nil {
+		return fmt.Errorf("set policy clock to scale %v: %w", scale, err)
+	}
+	return nil
+}
+
+// Run replays the window and returns at its end, with policy time running in real time.
+func (r *Replay) Run(ctx context.Context) error {
+	start := time.Now()
+	if err := r.setClockScale(ctx, r.cluster, r.options.TimeScale, start); err != nil {
+		return err
+	}
+	r.options.Logger.Info("churn started", "duration", r.GetRealDuration().Round(time.Second))
+	result := make(chan error, 1)
+	go func() { result <- r.driver.runWindow(ctx, start) }()
+	ticker := time.NewTicker(manifestInterval)
+	defer ticker.Stop()
+	var writtenVersion uint64
+	for {
+		select {
+		case err := <-result:
+			if err != nil {
+				return err
+			}
+			return r.setClockScale(ctx, r.cluster, 1, time.Now())
+		case <-ticker.C:
+			if version := r.driver.getProcessVersion(); version != writtenVersion {
+				if err := r.cluster.WriteManifest(); err != nil {
+					r.options.Logger.Warn("cannot update cluster.json", "error", err)
+					continue
+				}
+				writtenVersion = version
+			}
+		}
+	}
+}
+
+// Finish starts every peer that has not left permanently, so that the files can be audited.
+func (r *Replay) Finish() error {
+	return errors.Join(r.driver.startReturningPeers(), r.cluster.WriteManifest())
+}
+
+// Stop ends every process.
+func (r *Replay) Stop() { r.cluster.Stop() }
+
+// GetCluster returns the cluster. Only the Replay may start and stop its peers.
+func (r *Replay) GetCluster() *localcluster.Cluster { return r.cluster }
+
+// GetRealDuration returns the time that Run takes.
+func (r *Replay) GetRealDuration() time.Duration {
+	return r.options.ConvertToRealDuration(r.driver.plan.end - r.driver.plan.start)
+}
+
+// ListPeers returns the current status of every peer, always in the same order.
+func (r *Replay) ListPeers() []PeerStatus {
+	dataDirectories := map[string]string{}
+	for _, node := range r.cluster.Manifest().Nodes {
+		dataDirectories[node.Name] = node.DataDirectory
+	}
+	statuses := r.driver.listPeerStatuses()
+	for index := range statuses {
+		statuses[index].DataDirectory = dataDirectories[statuses[index].Name]
+	}
+	return statuses
+}
+
+// BuildReport describes the replay so far.
+func (r *Replay) BuildReport() Report { return r.driver.buildReport() }
