@@ -1,0 +1,217 @@
+package trace
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+)
+
+// The generator's parameters. Times are in hours. docs/traces.md lists the statistics that they produce.
+const (
+	// burnInHours of activity precede the trace, so that it starts in a steady state.
+	burnInHours = 14 * hoursPerDay
+
+	meanMembershipHours = 300 * hoursPerDay
+	meanWipeHours       = 600 * hoursPerDay
+
+	networksPerZone        = 6
+	meanHoursBetweenOutage = 30 * hoursPerDay
+	medianOutageHours      = 1.5
+
+	// Each zone has public holidays, during which some of its peers are away.
+	meanHoursBetweenPublicHolidays = 45 * hoursPerDay
+	publicHolidayAwayShare         = 0.15
+	meanHoursBetweenVacations      = 150 * hoursPerDay
+	medianVacationHours            = 4 * hoursPerDay
+
+	missingLabelShare = 0.04
+	wrongLabelShare   = 0.02
+)
+
+var (
+	zoneMinutes   = []int{0, -300, 60, -480, 600, 330}
+	zoneWeights   = []float64{62, 14, 10, 7, 4, 3}
+	networkShares = [networksPerZone]float64{42, 18, 14, 11, 9, 6}
+	uplinkMbits   = []int64{5, 10, 20, 50, 100, 500}
+	uplinkWeights = []float64{10, 20, 30, 20, 15, 5}
+)
+
+// GenerateOptions are the parameters of Generate.
+type GenerateOptions struct {
+	// PeerCount is the number of members at any time. The trace also lists their replacements.
+	PeerCount int
+	Days      int
+	Seed      uint64
+}
+
+// Validate returns an error that names the first option that is out of range.
+func (o GenerateOptions) Validate() error {
+	const maxDays, maxPeerDays = int(maxSeconds * time.Second / day), 100_000_000
+	switch {
+	case o.Days < 1 || o.Days > maxDays:
+		return fmt.Errorf("days is %d; expected 1 to %d", o.Days, maxDays)
+	case o.PeerCount < 1 || o.PeerCount > maxPeerDays/o.Days:
+		return fmt.Errorf("peers is %d; expected 1 to %d for %d days", o.PeerCount, maxPeerDays/o.Days, o.Days)
+	}
+	return nil
+}
+
+// Generate returns a synthetic trace of the archive's churn that starts on a Monday at 00:00 UTC.
+// Equal options give equal traces. The trace has no peers if PeerCount or Days is below 1.
+func Generate(options GenerateOptions) *Trace {
+	result := &Trace{Duration: time.Duration(max(options.Days, 0)) * day}
+	if options.Days < 1 {
+		return result
+	}
+	g := &generator{random: rand.New(rand.NewPCG(options.Seed, 0x6765_6e65)), endHour: result.Duration.Hours()}
+	for range zoneMinutes {
+		zone := zoneSchedule{holidays: g.drawIntervals(meanHoursBetweenPublicHolidays, 3*hoursPerDay, 0.3)}
+		for network := range zone.outages {
+			zone.outages[network] = g.drawIntervals(meanHoursBetweenOutage, medianOutageHours, 1)
+		}
+		g.zones = append(g.zones, zone)
+	}
+	// joinHours is a queue. Each member that leaves before the end appends its replacement.
+	joinHours := make([]float64, max(options.PeerCount, 0))
+	for index := 0; index < len(joinHours); index++ {
+		membership := interval{joinHours[index], joinHours[index] + meanMembershipHours*g.random.ExpFloat64()}
+		if membership.end < g.endHour {
+			joinHours = append(joinHours, membership.end)
+		}
+		result.Peers = append(result.Peers, g.generatePeer(strconv.Itoa(index), membership))
+	}
+	return result
+}
+
+// interval is a period in hours from the trace's start.
+type interval struct{ start, end float64 }
+
+// zoneSchedule holds the events that a zone's peers share.
+type zoneSchedule struct {
+	holidays []interval
+	outages  [networksPerZone][]interval
+}
+
+type generator struct {
+	random  *rand.Rand
+	endHour float64
+	zones   []zoneSchedule
+}
+
+func (g *generator) generatePeer(id string, membership interval) Peer {
+	zone, network := g.drawIndex(zoneWeights), g.drawIndex(networkShares[:])
+	peer := Peer{
+		ID:                   id,
+		CapacityBytes:        drawCapacity(g.random),
+		UplinkBytesPerSecond: uplinkMbits[g.drawIndex(uplinkWeights)] * bytesPerMegabit,
+	}
+	g.declareLabels(&peer, zone, network)
+
+	kind := peerKind(g.drawIndex(kindWeights))
+	activity := g.drawActivity(kind, float64(zoneMinutes[zone])/60)
+	absences := append([]interval{{math.Inf(-1), membership.start}, {min(membership.end, g.endHour), math.Inf(1)}},
+		g.zones[zone].outages[network]...)
+	if kind != stablePeer {
+		absences = append(absences, g.drawIntervals(meanHoursBetweenVacations, medianVacationHours, 0.7)...)
+		for _, holiday := range g.zones[zone].holidays {
+			if g.random.Float64() < publicHolidayAwayShare {
+				absences = append(absences, interval{holiday.start + g.drawNormal(0, 4), holiday.end + g.drawNormal(0, 6)})
+			}
+		}
+	}
+	peer.Sessions = subtractSessions(convertIntervals(activity), convertIntervals(absences))
+	g.markWipes(peer.Sessions)
+	return peer
+}
+
+// declareLabels sets the labels that the volunteer declares. Each may be missing or drawn independently of the truth.
+func (g *generator) declareLabels(peer *Peer, zone, network int) {
+	if draw := g.random.Float64(); draw >= missingLabelShare {
+		peer.TimeZoneMinutes, peer.HasTimeZone = zoneMinutes[zone], true
+		if draw < missingLabelShare+wrongLabelShare {
+			peer.TimeZoneMinutes = zoneMinutes[(zone+1+g.random.IntN(len(zoneMinutes)-1))%len(zoneMinutes)]
+		}
+	}
+	if draw := g.random.Float64(); draw >= missingLabelShare {
+		if draw < missingLabelShare+wrongLabelShare {
+			network = (network + 1 + g.random.IntN(networksPerZone-1)) % networksPerZone
+		}
+		peer.ISP = fmt.Sprintf("isp-%c%d", 'a'+zone, network)
+	}
+}
+
+// markWipes marks the first session after each event of a Poisson process.
+func (g *generator) markWipes(sessions []Session) {
+	for index := 1; index < len(sessions); index++ {
+		hours := (sessions[index].Start - sessions[index-1].Start).Hours()
+		sessions[index].Wiped = g.random.Float64() < hours/meanWipeHours
+	}
+}
+
+// drawIntervals returns intervals with Poisson starts and log-normal lengths.
+func (g *generator) drawIntervals(meanGapHours, medianHours, sigma float64) (intervals []interval) {
+	for hour := -burnInHours + meanGapHours*g.random.ExpFloat64(); hour < g.endHour; hour += meanGapHours * g.random.ExpFloat64() {
+		intervals = append(intervals, interval{hour, hour + g.drawLogNormal(medianHours, sigma)})
+	}
+	return intervals
+}
+
+func (g *generator) drawIndex(weights []float64) int {
+	total := 0.0
+	for _, weight := range weights {
+		total += weight
+	}
+	draw := total * g.random.Float64()
+	for index, weight := range weights {
+		if draw -= weight; draw < 0 {
+			return index
+		}
+	}
+	return len(weights) - 1
+}
+
+func (g *generator) drawNormal(mean, deviation float64) float64 {
+	return mean + deviation*g.random.NormFloat64()
+}
+
+func (g *generator) drawLogNormal(median, sigma float64) float64 {
+	return median * math.Exp(sigma*g.random.NormFloat64())
+}
+
+// convertIntervals returns the union of intervals as sessions of whole seconds, clipped to the representable times.
+func convertIntervals(intervals []interval) []Session {
+	convertHour := func(hour float64) time.Duration {
+		return time.Duration(math.Round(min(max(hour*3600, 0), maxSeconds))) * time.Second
+	}
+	sessions := make([]Session, 0, len(intervals))
+	for _, current := range intervals {
+		if start, end := convertHour(current.start), convertHour(current.end); start < end {
+			sessions = append(sessions, Session{Start: start, End: end})
+		}
+	}
+	return normalizeSessions(sessions)
+}
+
+// subtractSessions returns the parts of sessions outside absences. Both must be normalized.
+func subtractSessions(sessions, absences []Session) (result []Session) {
+	for _, session := range sessions {
+		for len(absences) > 0 && absences[0].End <= session.Start {
+			absences = absences[1:]
+		}
+		for _, absence := range absences {
+			if absence.Start >= session.End {
+				break
+			}
+			if absence.Start > session.Start {
+				result = append(result, Session{Start: session.Start, End: absence.Start})
+			}
+			session.Start = absence.End
+		}
+		if session.Start < session.End {
+			result = append(result, session)
+		}
+	}
+	return result
+}
