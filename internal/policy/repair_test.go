@@ -1,0 +1,197 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func listRange(start, end PeerIndex) (indexes []PeerIndex) {
+	for index := start; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func observeRange(population *Population, start, end PeerIndex, presence Presence) {
+	for index := start; index < end; index++ {
+		population.Observe(index, presence, population.now)
+	}
+}
+
+func TestPlanRepairsKeepsInvariants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := drawCluster(t)
+		countStates := func(peers []PeerIndex, states ...State) (count int) {
+			for _, index := range peers {
+				if slices.Contains(states, c.population.Classify(index)) {
+					count++
+				}
+			}
+			return count
+		}
+		var volumes []Volume
+		for id := range uint64(20) {
+			peers := rapid.SliceOfNDistinct(rapid.Int32Range(0, int32(len(c.freeBytes)-1)), 1, 12, rapid.ID).Draw(t, "holders")
+			volume, holderCount := Volume{ID: id, Bytes: 800}, rapid.IntRange(0, len(peers)).Draw(t, "holderCount")
+			for position, index := range peers {
+				if position < holderCount {
+					volume.Holders = append(volume.Holders, PeerIndex(index))
+				} else {
+					volume.PartialHolders = append(volume.PartialHolders, PeerIndex(index))
+				}
+			}
+			volumes = append(volumes, volume)
+		}
+		isPlanned := map[uint64]bool{}
+		for _, transfer := range c.planner.PlanRepairs(volumes) {
+			volume := volumes[transfer.VolumeID]
+			reachableCount := countStates(volume.Holders, StateOnline, StateUnknown)
+			countedCopies := countStates(slices.Concat(volume.Holders, volume.PartialHolders), StateOnline, StateUnknown, StateDeparted)
+			isNewHolder, copyLimit := !slices.Contains(volume.PartialHolders, transfer.Destination), c.settings.Target+c.settings.Spare
+			switch {
+			case isPlanned[volume.ID] || reachableCount < 1 || reachableCount >= c.settings.Floor:
+				t.Fatalf("%+v is a second transfer, or is for %d reachable copies", transfer, reachableCount)
+			case !slices.Contains(volume.Holders, transfer.Source) || c.population.Classify(transfer.Source) != StateOnline:
+				t.Fatalf("the source of %+v is not an online holder", transfer)
+			case slices.Contains(volume.Holders, transfer.Destination) || !slices.Contains(c.listCandidates(-1e18), transfer.Destination):
+				t.Fatalf("the destination of %+v is a holder, or is not online and accepting", transfer)
+			case isNewHolder && (countedCopies >= copyLimit || c.freeBytes[transfer.Destination] < volume.Bytes):
+				t.Fatalf("%+v exceeds the copy limit or the destination's capacity", transfer)
+			case isNewHolder && c.settings.Spare > 0 && countedCopies == copyLimit-1 && reachableCount > 1:
+				t.Fatalf("%+v takes the last slot with %d reachable copies", transfer, reachableCount)
+			}
+			isPlanned[volume.ID] = true
+		}
+	})
+}
+
+func TestPlanRepairsForNewcomers(t *testing.T) {
+	for _, test := range []struct {
+		name                                   string
+		floor                                  int
+		onlineCount, unknownCount, holderCount PeerIndex
+		expectedCount                          int
+	}{
+		{name: "below floor", floor: 3, onlineCount: 2, holderCount: 8, expectedCount: 1},
+		{name: "below a high floor", floor: 8, onlineCount: 7, holderCount: 8, expectedCount: 1},
+		{name: "at floor", floor: 3, onlineCount: 3, holderCount: 8},
+		{name: "unknown holder is reachable", floor: 3, onlineCount: 2, unknownCount: 1, holderCount: 8},
+		{name: "unknown holder is no source", floor: 3, unknownCount: 1, holderCount: 8},
+		{name: "last slot is reserved", floor: 3, onlineCount: 2, holderCount: 11},
+		{name: "last slot for the last copy", floor: 3, onlineCount: 1, holderCount: 11, expectedCount: 1},
+		{name: "at the copy limit", floor: 3, onlineCount: 1, holderCount: 12},
+	} {
+		settings := defaultSettings
+		settings.Floor = test.floor
+		population := newOnlinePopulation(settings, 13)
+		observeRange(population, test.onlineCount, test.holderCount, Offline)
+		observeRange(population, test.onlineCount, test.onlineCount+test.unknownCount, Unknown)
+		transfers := NewPlanner(population, 1, 1).PlanRepairs([]Volume{{Bytes: 1, Holders: listRange(0, test.holderCount)}})
+		if len(transfers) != test.expectedCount {
+			t.Errorf("%s: got %v; expected %d transfers", test.name, transfers, test.expectedCount)
+		}
+	}
+}
+
+func TestPlanRepairsReusesSlotsOfExpiredHolders(t *testing.T) {
+	population := newOnlinePopulation(Settings{Target: 3, Floor: 3, DepartureTimeout: 2 * time.Second}, 4)
+	planner, volumes := NewPlanner(population, 1, 1), []Volume{{ID: 9, Bytes: 5, Holders: listRange(0, 3)}}
+	population.Observe(2, Offline, 0)
+	if transfers := planner.PlanRepairs(volumes); len(transfers) != 0 {
+		t.Fatalf("got %v before the holder expired", transfers)
+	}
+	population.Advance(2 * time.Second)
+	if transfers := planner.PlanRepairs(volumes); !slices.Equal(transfers, []Transfer{{VolumeID: 9, Destination: 3, Bytes: 5}}) {
+		t.Fatalf("got %v; expected one transfer from peer 0 to peer 3", transfers)
+	}
+}
+
+func TestPlanRepairsWaitsOnlyWhileSafe(t *testing.T) {
+	population := newOnlinePopulation(defaultSettings, 12)
+	replaySchedule(population, 20*day+23*time.Hour, time.Hour, func(index int, now time.Duration) bool {
+		return index < 2 || index >= 8 || isInDailyPeriod(now, 8, 14)
+	})
+	planner, now := NewPlanner(population, 1, 1), population.now
+	transfers := planner.PlanRepairs([]Volume{
+		{ID: 1, Holders: listRange(0, 8), BelowFloorSince: now - time.Hour},
+		{ID: 2, Holders: listRange(0, 8), BelowFloorSince: now - defaultSettings.GetMaxRepairDelay()},
+		{ID: 3, Holders: listRange(0, 3), BelowFloorSince: now},
+		{ID: 4, Holders: listRange(1, 3), BelowFloorSince: now},
+	})
+	var actualIDs []uint64
+	for _, transfer := range transfers {
+		actualIDs = append(actualIDs, transfer.VolumeID)
+	}
+	if expectedIDs := []uint64{4, 2, 3}; !slices.Equal(actualIDs, expectedIDs) {
+		t.Errorf("volumes %v are repaired; expected %v", actualIDs, expectedIDs)
+	}
+}
+
+func TestPlanRepairsPrefersSpreadThenPartialHolders(t *testing.T) {
+	population := NewPopulation(defaultSettings)
+	for _, network := range []string{"a", "b", "a", "c", "d"} {
+		addOnlinePeer(population, newSpec(0, network))
+	}
+	checkDestination := func(partialHolders []PeerIndex, expected PeerIndex) {
+		t.Helper()
+		transfers := NewPlanner(population, 1, 1).PlanRepairs([]Volume{{Holders: listRange(0, 2), PartialHolders: partialHolders}})
+		if len(transfers) != 1 || transfers[0].Destination != expected {
+			t.Errorf("partial holders %v: got %v; expected destination %d", partialHolders, transfers, expected)
+		}
+	}
+	checkDestination([]PeerIndex{2, 3}, 3)
+	checkDestination([]PeerIndex{4}, 4)
+	population.Observe(3, Offline, 0)
+	checkDestination([]PeerIndex{2, 3}, 4)
+	population.Observe(4, Offline, 0)
+	checkDestination([]PeerIndex{2, 3}, 2)
+}
+
+func TestPlanRepairsObeysBudgets(t *testing.T) {
+	population := newOnlinePopulation(defaultSettings, 40)
+	population.UpdatePeer(0, PeerSpec{UplinkBytesPerSecond: 1e6})
+	planner := NewPlanner(population, 1, 1)
+	volumes := slices.Repeat([]Volume{{Bytes: 256 << 20, Holders: listRange(0, 2)}}, 20)
+	transfers := planner.PlanRepairs(volumes)
+	if len(transfers) != maxPeerTransfers+1 || transfers[0].Source != 1 || transfers[maxPeerTransfers].Source != 0 {
+		t.Fatalf("got %v; expected %d transfers from the fast peer 1, then one from peer 0", transfers, maxPeerTransfers)
+	}
+	if planner.FinishTransfer(transfers[0]); len(planner.PlanRepairs(volumes)) != 1 {
+		t.Error("finishing one transfer did not admit exactly one more")
+	}
+	for index := range volumes {
+		volumes[index].Holders = []PeerIndex{PeerIndex(2 + index)}
+	}
+	if count := len(transfers) + len(planner.PlanRepairs(volumes)); count != minShardTransfers {
+		t.Errorf("%d transfers run; expected %d", count, minShardTransfers)
+	}
+}
+
+func BenchmarkPlanRepairs(b *testing.B) {
+	planner := NewPlanner(newDiurnalPopulation(30_000), 1, 1)
+	population := planner.population
+	var volumes []Volume
+	for id := range uint64(20_000) {
+		volume := Volume{ID: id, Bytes: 256 << 20, BelowFloorSince: population.now}
+		for len(volume.Holders) < defaultSettings.Target {
+			index := PeerIndex(planner.random.IntN(population.CountPeers()))
+			if isOnline := population.Classify(index) == StateOnline; isOnline == (len(volume.Holders) < 2) {
+				volume.Holders = append(volume.Holders, index)
+			}
+		}
+		volumes = append(volumes, volume)
+	}
+	b.ReportAllocs()
+	transferCount := 0
+	for b.Loop() {
+		transfers := planner.PlanRepairs(volumes)
+		for _, transfer := range transfers {
+			planner.FinishTransfer(transfer)
+		}
+		transferCount = len(transfers)
+	}
+	b.ReportMetric(float64(transferCount), "transfers/op")
+}
