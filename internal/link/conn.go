@@ -74,10 +74,9 @@ type Conn struct {
 
 type outgoingCall struct {
 	request message
-	results chan callResult
+	result  callResult
+	done    chan struct{}
 }
-
-var outgoingCallPool = sync.Pool{New: func() any { return &outgoingCall{results: make(chan callResult, 1)} }}
 
 type connKey struct{}
 
@@ -137,8 +136,7 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	if err := checkMessageSize("request", len(request.Header)+len(request.Payload), MaxMessageSize); err != nil {
 		return Response{}, err
 	}
-	call := outgoingCallPool.Get().(*outgoingCall)
-	defer outgoingCallPool.Put(call)
+	call := &outgoingCall{done: make(chan struct{})}
 	call.request = message{
 		kind:     frameRequest,
 		envelope: envelope{method: request.Method, target: request.Target, isBackground: request.Background},
@@ -146,14 +144,12 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	if err := c.startCall(call, request); err != nil {
 		return Response{}, err
 	}
-	var result callResult
 	select {
-	case result = <-call.results:
+	case <-call.done:
 	case <-ctx.Done():
 		c.abandonCall(call.request.callID, newContextError(ctx))
-		result = <-call.results
 	}
-	return result.response, result.err
+	return call.result.response, call.result.err
 }
 
 func (c *Conn) startCall(call *outgoingCall, request Request) error {
@@ -188,7 +184,7 @@ func (c *Conn) abandonCall(callID uint32, err error) {
 	c.finishCallLocked(callID, callResult{err: err})
 }
 
-// finishCallLocked delivers a call's only result. The caller's goroutine may reuse the call at once.
+// finishCallLocked delivers a call's only result. The queue no longer refers to the request's bytes afterwards.
 func (c *Conn) finishCallLocked(callID uint32, result callResult) {
 	call := c.outgoing[callID]
 	if call == nil {
@@ -198,7 +194,8 @@ func (c *Conn) finishCallLocked(callID uint32, result callResult) {
 	if call.request.isQueued {
 		c.queue.remove(&call.request)
 	}
-	call.results <- result
+	call.result = result
+	close(call.done)
 	if len(c.queue.control) > 0 {
 		c.startWriterLocked()
 	}
