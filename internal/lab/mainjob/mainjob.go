@@ -144,7 +144,9 @@ func loadTrace(options *Options) (*trace.Trace, error) {
 		return trace.Load(options.TraceDirectory, options.Replay.Seed)
 	}
 	days := int(math.Ceil(options.Replay.WarmupDays+options.Replay.Hours/24)) + extraTraceDays
-	generateOptions := trace.GenerateOptions{PeerCount: options.Replay.PeerCount, Days: days, Seed: options.Replay.Seed}
+	// Some members have no session before the window's end or after its start. The surplus avoids resampling.
+	peerCount := options.Replay.PeerCount + options.Replay.PeerCount/4
+	generateOptions := trace.GenerateOptions{PeerCount: peerCount, Days: days, Seed: options.Replay.Seed}
 	if err := generateOptions.Validate(); err != nil {
 		return nil, err
 	}
