@@ -126,7 +126,7 @@ func (r *replica) refreshContacts() {
 
 // resetProgress makes the leader forget what a member has acknowledged. Raft never lowers a member's match index, but
 // creates it anew when the member is added. The changes here are local to the leader's tracker and cancel out. A
-// placeholder that has acknowledged nothing takes the voter's seat, so no intermediate quorum is easier to reach.
+// placeholder that has acknowledged nothing replaces the voter, so no intermediate quorum is easier to reach.
 func (r *replica) resetProgress(address string) {
 	applyChange := func(changeType raftpb.ConfChangeType, id uint64) {
 		r.node.ApplyConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)})
@@ -142,7 +142,8 @@ func (r *replica) resetProgress(address string) {
 	}
 }
 
-// reconcileMembership takes the leader's next step toward the intended membership. It runs once per heartbeat.
+// reconcileMembership takes the leader's next step toward the intended membership, or away from a stalled disk.
+// It runs once per heartbeat.
 func (r *replica) reconcileMembership() {
 	if r.leadership == nil {
 		return
@@ -150,19 +151,16 @@ func (r *replica) reconcileMembership() {
 	history := &r.leadership.commitHistory
 	copy(history[:], history[1:])
 	history[len(history)-1] = r.log.hardState.GetCommit()
-	intended := r.intendedMembership.Load()
-	if intended == nil || len(r.log.pendingMemberships) > 0 || r.node.BasicStatus().LeadTransferee != raft.None {
+	if r.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	isHealthy := map[string]bool{r.address: true}
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		member := r.contacts[id]
-		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering &&
-			member.appliedIndex >= max(history[0], r.log.membership.Index) {
-			isHealthy[member.address] = true
-		}
-	})
-	switch step := planMembershipStep(r.log.membership, intended, r.address, isHealthy); step.kind {
+	var step membershipStep
+	if intended := r.intendedMembership.Load(); r.writer.isStalled() {
+		step = planLeadershipTransfer(r.log.membership.Voters, r.address, r.findHealthyMembers())
+	} else if intended != nil && len(r.log.pendingMemberships) == 0 {
+		step = planMembershipStep(r.log.membership, intended, r.address, r.findHealthyMembers())
+	}
+	switch step.kind {
 	case stepNone:
 	case stepTransferLeadership:
 		if time.Now().After(r.leadership.nextTransferTime) {
@@ -174,6 +172,18 @@ func (r *replica) reconcileMembership() {
 			r.logger.Warn("membership change not proposed", "member", step.address, "error", err)
 		}
 	}
+}
+
+func (r *replica) findHealthyMembers() map[string]bool {
+	isHealthy := map[string]bool{r.address: true}
+	requiredIndex := max(r.leadership.commitHistory[0], r.log.membership.Index)
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := r.contacts[id]
+		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering && member.appliedIndex >= requiredIndex {
+			isHealthy[member.address] = true
+		}
+	})
+	return isHealthy
 }
 
 func (r *replica) proposeMembershipStep(step membershipStep) error {
@@ -266,6 +276,11 @@ func planMembershipStep(current, intended *consensuspb.Membership, leader string
 	if isVoter(intended, leader) {
 		successors = successors[:1]
 	}
+	return planLeadershipTransfer(successors, leader, isHealthy)
+}
+
+// planLeadershipTransfer selects the first healthy one of successors, other than leader.
+func planLeadershipTransfer(successors []string, leader string, isHealthy map[string]bool) membershipStep {
 	for _, address := range successors {
 		if address != leader && isHealthy[address] {
 			return membershipStep{stepTransferLeadership, address}

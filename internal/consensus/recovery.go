@@ -22,9 +22,9 @@ const (
 // Until isSurveyed the replica ignores Raft messages. Until isComplete it does not campaign.
 type recovery struct {
 	isSurveyed, isComplete bool
-	// The replica votes only in terms after termFloor and, until isComplete, for logs that are not before logFloor.
-	termFloor uint64
-	logFloor  entryID
+	// The replica votes only in terms after termFloor and, until isComplete, for logs that reach both entries.
+	termFloor              uint64
+	logFloor, appliedFloor entryID
 	// campaignTerm is the highest term in which this replica has allowed a campaign.
 	campaignTerm uint64
 
@@ -34,13 +34,18 @@ type recovery struct {
 	completionTick  uint64
 }
 
+// isLogSufficient reports whether a log that ends at last has every commit that this replica may have contributed to.
+func (s *recovery) isLogSufficient(last entryID) bool {
+	return s.isSurveyed && !last.isBefore(s.logFloor) && !last.isBefore(s.appliedFloor)
+}
+
 func (s *recovery) allowsMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if message.GetType() == raftpb.MsgVote && message.GetTerm() <= s.termFloor {
 			return false
 		}
-		return s.isComplete || s.isSurveyed && !(entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(s.logFloor)
+		return s.isComplete || s.isLogSufficient(entryID{message.GetLogTerm(), message.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return s.isComplete
 	default:
@@ -106,8 +111,11 @@ func (r *replica) finishSurvey(outcome surveyOutcome) error {
 	state, now := &r.recovery, time.Now()
 	state.isSurveyRunning = false
 	r.stopIfRemoved(outcome.committed, outcome.pending)
+	if state.appliedFloor.isBefore(outcome.appliedFloor) && !state.isSurveyed {
+		state.appliedFloor = outcome.appliedFloor
+	}
 	if outcome.isSufficient && !state.isComplete && r.tombstone == nil {
-		// Any sufficient survey is enough by itself, so the lowest floor holds.
+		// Any sufficient survey is enough by itself, so the lowest logFloor holds.
 		if !state.isSurveyed || outcome.logFloor.isBefore(state.logFloor) {
 			state.logFloor = outcome.logFloor
 		}
@@ -125,7 +133,7 @@ func (r *replica) finishSurvey(outcome surveyOutcome) error {
 		if !state.nextWarningTime.IsZero() {
 			r.logger.Warn("replica cannot yet show that its disk is current; start the other voters",
 				"voters", outcome.committed.GetVoters(), "enough_answers", outcome.isSufficient,
-				"last_index", r.log.last.index, "required_index", outcome.logFloor.index)
+				"last_index", r.log.last.index, "required_index", max(outcome.logFloor.index, state.appliedFloor.index))
 		}
 		state.nextWarningTime = now.Add(recoveryWarningInterval)
 	}
@@ -134,7 +142,7 @@ func (r *replica) finishSurvey(outcome surveyOutcome) error {
 
 func (r *replica) completeRecoveryIfCaughtUp() {
 	state := &r.recovery
-	if state.isComplete || !state.isSurveyed || r.log.applied.index == 0 || r.log.last.isBefore(state.logFloor) {
+	if state.isComplete || r.log.applied.index == 0 || !state.isLogSufficient(r.log.last) {
 		return
 	}
 	state.isComplete, state.completionTick = true, r.tickCount

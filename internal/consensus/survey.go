@@ -28,7 +28,9 @@ type surveyOutcome struct {
 	// The survey must then be repeated with this term, which makes those that answer reject that voter's term.
 	fenceTerm uint64
 	term      uint64
-	logFloor  entryID
+	// logFloor is the latest entry in any voter's log, and appliedFloor the latest that any member has applied.
+	// A learner cannot be elected, so an uncommitted entry that only it has is in neither.
+	logFloor, appliedFloor entryID
 }
 
 func (s *survey) evaluate() surveyOutcome {
@@ -72,13 +74,11 @@ func (s *survey) evaluate() surveyOutcome {
 		if answer.IsLeader {
 			leaderTerm = max(leaderTerm, answer.Term)
 		}
-		// A learner cannot be elected, so an uncommitted entry that only it has must not hold back the voters.
-		entry := decodeEntryID(answer.AppliedEntry)
-		if isAnyVoter[address] {
-			entry = decodeEntryID(answer.LastEntry)
-		}
-		if outcome.logFloor.isBefore(entry) {
+		if entry := decodeEntryID(answer.LastEntry); isAnyVoter[address] && outcome.logFloor.isBefore(entry) {
 			outcome.logFloor = entry
+		}
+		if entry := decodeEntryID(answer.AppliedEntry); outcome.appliedFloor.isBefore(entry) {
+			outcome.appliedFloor = entry
 		}
 	}
 	if needsFence && leaderTerm < campaignTerm {

@@ -15,12 +15,17 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 )
 
+// stallTimeout is how long one write may take before a leader transfers the leadership. Heartbeats need no disk, so
+// the followers would never depose it.
+const stallTimeout = 2 * time.Second
+
 // worker runs one batch of tasks at a time outside the Raft loop. Tasks queued meanwhile form the next batch, so
 // batching adds no delay while the worker is idle. Raft's flow control bounds the queue. The fields belong to the loop.
 type worker[Task, Result any] struct {
 	queued, running []Task
 	batches         chan []Task
 	results         chan Result
+	startTime       time.Time // of the running batch
 }
 
 func (w *worker[Task, Result]) start(goroutines *sync.WaitGroup, process func([]Task) Result) {
@@ -34,7 +39,7 @@ func (w *worker[Task, Result]) start(goroutines *sync.WaitGroup, process func([]
 
 func (w *worker[Task, Result]) dispatch() {
 	if w.running == nil && w.queued != nil {
-		w.running, w.queued = w.queued, nil
+		w.running, w.queued, w.startTime = w.queued, nil, time.Now()
 		w.batches <- w.running
 	}
 }
@@ -47,6 +52,10 @@ func (w *worker[Task, Result]) finishBatch() []Task {
 }
 
 func (w *worker[Task, Result]) isIdle() bool { return w.running == nil && w.queued == nil }
+
+func (w *worker[Task, Result]) isStalled() bool {
+	return w.running != nil && time.Since(w.startTime) > stallTimeout
+}
 
 // drainWorkers finishes every write and apply.
 func (r *replica) drainWorkers() error {
