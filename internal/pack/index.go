@@ -45,25 +45,33 @@ func mergeRecord(entry, r record) (record, bool) {
 	return r, true
 }
 
-// buildIndex has the result of applying records in order, in O(n log n) time. It overwrites records.
+// buildIndex has the result of applying records in order, but sorts once instead of inserting each. It overwrites records.
 func buildIndex(records []record) index {
 	result := index{entries: records[:0]}
 	for _, r := range records {
+		if r.kind == kindDrop {
+			result.entries = mergeRecords(result.entries)
+		}
 		if result.applyFences(r); r.kind <= kindRemoved {
 			result.entries = append(result.entries, r)
 		}
 	}
-	slices.SortStableFunc(result.entries, compareFileIDs)
-	merged := result.entries[:0]
-	for _, r := range result.entries {
+	result.entries = slices.Clone(mergeRecords(result.entries))
+	return result
+}
+
+// mergeRecords reduces file records, in place, to sorted entries.
+func mergeRecords(records []record) []record {
+	slices.SortStableFunc(records, compareFileIDs)
+	merged := records[:0]
+	for _, r := range records {
 		if last := len(merged) - 1; last >= 0 && merged[last].fileID == r.fileID {
 			merged[last], _ = mergeRecord(merged[last], r)
 		} else if entry, ok := mergeRecord(record{}, r); ok {
 			merged = append(merged, entry)
 		}
 	}
-	result.entries = slices.Clone(merged)
-	return result
+	return merged
 }
 
 func (x *index) applyFences(r record) {

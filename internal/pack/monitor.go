@@ -41,7 +41,7 @@ func (l *limiter) release(index int) {
 func (l *limiter) getOldestAge() (age time.Duration) {
 	for index := range l.startTimes {
 		if start := l.startTimes[index].Load(); start != 0 {
-			age = max(age, time.Since(l.origin)-time.Duration(start))
+			age = max(age, time.Since(l.origin)-time.Duration(start-1))
 		}
 	}
 	return age
