@@ -29,7 +29,8 @@ func newTable(path string, input io.Reader, requiredColumns, optionalColumns []s
 		_, _ = buffered.Discard(len(byteOrderMark)) // cannot fail after Peek
 	}
 	t := &table{path: path, reader: csv.NewReader(buffered)}
-	t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace, t.reader.ReuseRecord = -1, true, true
+	t.reader.Comma = findDelimiter(buffered)
+	t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace, t.reader.ReuseRecord = -1, t.reader.Comma != '\t', true
 	expected := strings.Join(slices.Concat(requiredColumns, optionalColumns), ",")
 	if !t.readRow() {
 		if t.err != nil {
@@ -38,12 +39,15 @@ func newTable(path string, input io.Reader, requiredColumns, optionalColumns []s
 		return nil, fmt.Errorf("%s: the file is empty; expected the header %s", path, expected)
 	}
 	for _, name := range t.row {
-		t.header = append(t.header, strings.ToLower(name))
+		if strings.Contains(name, "\r") {
+			return nil, fmt.Errorf("%s:%d: a line ends with CR alone; expected LF or CRLF", path, t.getLine())
+		}
+		t.header = append(t.header, strings.ReplaceAll(strings.ToLower(name), " ", "_"))
 	}
 	for _, column := range slices.Concat(requiredColumns, optionalColumns) {
 		index := slices.Index(t.header, column)
 		if index < 0 && slices.Contains(requiredColumns, column) {
-			return nil, fmt.Errorf("%s:%d: header %.200q has no column %s; expected comma-separated UTF-8 with the header %s",
+			return nil, fmt.Errorf("%s:%d: header %.200q has no column %s; expected UTF-8 text that starts with the header %s",
 				path, t.getLine(), strings.Join(t.row, ","), column, expected)
 		}
 		if index >= 0 && slices.Contains(t.header[index+1:], column) {
@@ -51,6 +55,16 @@ func newTable(path string, input io.Reader, requiredColumns, optionalColumns []s
 		}
 	}
 	return t, nil
+}
+
+// findDelimiter returns the first comma, semicolon or tab in the header line, or a comma if it has none.
+func findDelimiter(input *bufio.Reader) rune {
+	prefix, _ := input.Peek(input.Size()) // a read error recurs when the rows are read
+	header, _, _ := strings.Cut(strings.TrimSpace(string(prefix)), "\n")
+	if index := strings.IndexAny(header, ",;\t"); index >= 0 {
+		return rune(header[index])
+	}
+	return ','
 }
 
 // readRow advances to the next row that is not blank. It returns false at the end of the file and after any error.
@@ -71,7 +85,7 @@ func (t *table) readRow() bool {
 			}
 		}
 		if t.header != nil && fieldCount > len(t.header) {
-			t.err = fmt.Errorf("%s:%d: column %d: value %.80q is beyond the header's %d columns; quote values that contain commas",
+			t.err = fmt.Errorf("%s:%d: column %d: value %.80q is beyond the header's %d columns; quote values that contain the delimiter",
 				t.path, t.getLine(), fieldCount, row[fieldCount-1], len(t.header))
 			return false
 		}
