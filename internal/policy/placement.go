@@ -167,9 +167,24 @@ func (p *Planner) sampleCandidates(s *search, count int) {
 		p.scanCandidates(s)
 		return
 	}
-	for drawCount := 0; drawCount < maxDrawCount && count > 0; drawCount++ {
-		if p.scoreCandidate(s, candidates[p.random.IntN(len(candidates))]) {
-			count--
+	var buffer [sampleCount]PeerIndex
+	for drawCount := 0; drawCount < maxDrawCount && count > 0; {
+		batch := buffer[:count]
+		drawCount += len(batch)
+		for position := range batch {
+			batch[position] = candidates[p.random.IntN(len(candidates))]
+		}
+		// Reading both cache lines of each profile in a loop without branches overlaps their cache misses.
+		var sum float32
+		for _, index := range batch {
+			profile := &p.population.profiles[index]
+			sum += profile.weights[0] + profile.loadShare + float32(p.loads[index])
+		}
+		p.prefetchSum = sum
+		for _, index := range batch {
+			if p.scoreCandidate(s, index) {
+				count--
+			}
 		}
 	}
 }

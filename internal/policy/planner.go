@@ -9,7 +9,7 @@ import (
 const (
 	// A peer's price, as a fraction of a typical set's cost, is basePrice at its fair load and grows by a factor of
 	// exp(priceSteepness) with each further multiple of it.
-	basePrice      = 0.05
+	basePrice      = 0.025
 	priceSteepness = 2
 	// loadLimit is the multiple of its fair load at which a peer is selected only if no other peer is eligible.
 	loadLimit = 3
@@ -52,6 +52,9 @@ type Planner struct {
 	// These buffers are reused between calls.
 	set     holderSet
 	repairs []pendingRepair
+
+	// prefetchSum is never read. Storing it keeps the compiler from removing the loads that prefetch profiles.
+	prefetchSum float32
 }
 
 // NewPlanner returns a Planner for one of shardCount shards, which share each peer's capacity and uplink equally.
@@ -110,10 +113,11 @@ func (p *Planner) newPricing(volumeBytes int64) pricing {
 }
 
 // computePrice prices a peer by its load relative to its fair load, or by its disk utilization if that is worse.
-// The peer reaches loadLimit when this shard fills its share of the disk.
+// Utilization enters as its fourth power, so it matters only near the shard's share of the disk, where it reaches loadLimit.
 func (p *pricing) computePrice(profile *placementProfile, load int64) float64 {
 	utilization := float32(load) * p.shardCount * profile.inverseCapacity
-	ratio := max(float32(load)/(profile.loadShare*p.meanLoad+p.slack), loadLimit*utilization*utilization)
+	squared := utilization * utilization
+	ratio := max(float32(load)/(profile.loadShare*p.meanLoad+p.slack), loadLimit*squared*squared)
 	if ratio >= loadLimit {
 		return overloadPrice * float64(ratio)
 	}
