@@ -14,7 +14,7 @@ const (
 	maxAnonymousMessageSize = 16 << 10
 	// maxPeerMessageSize also limits a peer's responses: a read of wire.PartSize, or the inventory of one shard.
 	maxPeerMessageSize = 4 << 20
-	// maxPeerRequestSize limits Enroll and Hello.
+	// maxPeerRequestSize limits Enroll and Hello. The link refuses a larger request before it buffers it.
 	maxPeerRequestSize = 16 << 10
 	maxPeerRequests    = 2
 	// maxPendingConnections limits the connections that wait for a Hello.
@@ -119,9 +119,6 @@ func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request)
 	if !isAllowed || request.Target != 0 {
 		return link.Response{}, link.Errorf(link.CodeDenied,
 			"method %d with target %016x is not allowed on this connection", request.Method, request.Target)
-	}
-	if size := len(request.Header) + len(request.Payload); size > maxPeerRequestSize {
-		return link.Response{}, link.Errorf(link.CodeInvalid, "request has %d bytes; the limit is %d", size, maxPeerRequestSize)
 	}
 	// A connection makes one or two of these calls, so its mux is not kept.
 	mux := link.NewMux()

@@ -66,11 +66,11 @@ type Hub struct {
 type timeouts struct {
 	// hello is the time from accepting a connection to its Hello.
 	hello time.Duration
-	// reconnect is the longest time that a peer waits between attempts to connect.
+	// reconnect is the time allowed for a peer's dial, handshake and Hello.
 	reconnect time.Duration
 }
 
-var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 5 * time.Second}
+var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 2 * time.Second}
 
 // settings is the part of the directory that a hub uses. It is immutable.
 type settings struct {

@@ -121,8 +121,8 @@ func (h *Hub) checkSessions() (silent []*session) {
 	*earlierCount = h.sessionCount
 	o.tickCount++
 
-	// A peer needs silenceIntervals to notice a dead connection, and then at most one reconnect delay.
-	excess := now.Sub(o.reachableSince) - silenceIntervals*interval - h.timeouts.reconnect
+	// A peer needs silenceIntervals to notice a dead connection, and waits at most one interval between dials.
+	excess := now.Sub(o.reachableSince) - (silenceIntervals+1)*interval - h.timeouts.reconnect
 	if settings.isRegistered && !o.isIsolated && excess >= 0 && (!isGrowing || excess >= maxSettleExtension) {
 		h.log.markSettled()
 	}

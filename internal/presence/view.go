@@ -144,31 +144,36 @@ func (v *View) replaceGateways(addresses []string) {
 // GetPeer returns the peer's state and, when it is Online, the presence of its newest connection, which the caller
 // must not modify. A changed ConnectionId means that the peer gained or lost a connection.
 func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
-	if links := v.getLinks(peerID); len(links) > 0 {
-		return Online, links[len(links)-1].presence
+	for {
+		// The links and the observations are separate reads, so an update between them requires a retry.
+		version := v.observationVersion.Load()
+		if links := v.getLinks(peerID); len(links) > 0 {
+			return Online, links[len(links)-1].presence
+		}
+		if state := v.classifyAbsentPeer(peerID); v.observationVersion.Load() == version {
+			return state, nil
+		}
 	}
+}
+
+func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
+	if !v.hasOnlinePeers.Load() {
+		return state
+	}
 	for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
 		if home == nil {
 			break
 		}
 		switch home.getObservation() {
 		case observationPending:
-			return Unknown, nil
+			return Unknown
 		case observationSettled:
 			state = Offline
 		case observationLost, observationUnsettled:
 		}
 	}
-	// A watcher adds a gateway's links before it publishes the observation, so they may have appeared meanwhile.
-	hasOnlinePeers := v.hasOnlinePeers.Load()
-	if links := v.getLinks(peerID); len(links) > 0 {
-		return Online, links[len(links)-1].presence
-	}
-	if !hasOnlinePeers {
-		return Unknown, nil
-	}
-	return state, nil
+	return state
 }
 
 // GetObservationVersion returns a number that changes whenever peers may have moved between Offline and Unknown

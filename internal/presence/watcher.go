@@ -141,9 +141,11 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		v.setLink(peerID, g, presence)
 		changedPeerIDs = append(changedPeerIDs, peerID)
 	}
-	g.observation.Store(uint32(next))
-	v.hasOnlinePeers.Store(v.linkCount > 0)
 	if next != previous || hadOnlinePeers != (v.linkCount > 0) {
+		// The first increment makes a GetPeer that read the old links retry. The second notifies callers.
+		v.observationVersion.Add(1)
+		g.observation.Store(uint32(next))
+		v.hasOnlinePeers.Store(v.linkCount > 0)
 		v.observationVersion.Add(1)
 	}
 	return changedPeerIDs
