@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +22,10 @@ const (
 	overdueFactor = 4
 	overdueDelay  = 300 * time.Millisecond
 	fetchTimeout  = time.Minute
+
+	// While a fetch waits for stalled holders, it asks those that were unreachable or overloaded again.
+	holderRetryInterval = 800 * time.Millisecond
+	maxHolderAttempts   = 3
 )
 
 var errCorruptCopy = link.Errorf(link.CodeCorrupt, "the copy failed verification")
@@ -109,7 +112,7 @@ func (f *stripeFetch) run(ctx context.Context) error {
 	defer cancel()
 	scheduler := f.gateway.scheduler
 	scheduler.earnHedgeToken()
-	f.results = make(chan *attempt, len(f.file.holders))
+	f.results = make(chan *attempt, 1)
 	if !f.startNextAttempt(ctx) {
 		return fmt.Errorf("%w: the file has no holder", ErrUnavailable)
 	}
@@ -138,7 +141,7 @@ func (f *stripeFetch) run(ctx context.Context) error {
 				failure = errors.New("no response")
 			}
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
-				ErrUnavailable, len(f.attempts), f.chunks.first, f.chunks.end-1, failure)
+				ErrUnavailable, len(f.file.holders), f.chunks.first, f.chunks.end-1, failure)
 		}
 	}
 }
@@ -194,13 +197,30 @@ func (f *stripeFetch) hedgeIfSlow(ctx context.Context, now time.Time, pending *a
 	}
 }
 
-// selectHolder returns the untried holder of the best tier with the lowest cost.
+func (f *stripeFetch) mayAskHolder(now time.Time, holderIndex int) bool {
+	attemptCount := 0
+	for _, earlier := range f.attempts {
+		if earlier.holderIndex != holderIndex {
+			continue
+		}
+		if !earlier.isFinished || now.Sub(earlier.startedAt) < holderRetryInterval {
+			return false
+		}
+		if code := link.GetCode(earlier.err); code != link.CodeUnavailable && code != link.CodeOverloaded {
+			return false
+		}
+		attemptCount++
+	}
+	return attemptCount < maxHolderAttempts
+}
+
+// selectHolder returns the eligible holder of the best tier with the lowest cost.
 func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 	length, damagedHolders := f.chunks.getSealedLength(f.file.size), f.file.damagedHolders.Load()
 	candidates := make([]estimate, 0, 12)
 	totalServedBytes := 1.0
 	for index, peerID := range f.file.holders {
-		if slices.ContainsFunc(f.attempts, func(a *attempt) bool { return a.holderIndex == index }) {
+		if !f.mayAskHolder(now, index) {
 			continue
 		}
 		candidate := f.gateway.scheduler.getPeer(peerID).estimateFetch(now, length)
@@ -243,7 +263,10 @@ func (f *stripeFetch) startAttempt(ctx context.Context, now time.Time, holder es
 	g, results := f.gateway, f.results
 	g.startGoroutine(func() {
 		g.runAttempt(ctx, started, request)
-		results <- started
+		select {
+		case results <- started:
+		case <-ctx.Done():
+		}
 	})
 }
 
@@ -257,7 +280,7 @@ func (g *Gateway) runAttempt(ctx context.Context, a *attempt, request *wire.Read
 	case a.err == nil:
 		g.metrics.fetchSuccesses.Inc()
 		g.metrics.fetchedBytes.Add(float64(len(a.payload)))
-		g.scheduler.recordLatency(elapsed - a.transferTime)
+		g.scheduler.fetchTail.addSample(elapsed - a.transferTime)
 		a.peer.recordResult(now, nil)
 		a.peer.recordDuration(now, &a.estimate, elapsed, answer, len(a.payload))
 	case ctx.Err() != nil:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type Upload struct {
 	data          []byte
 	spooled       *spoolFile
 	reservedBytes int64
+	// checksums has the CRC-32C of each segment, so that damage to the spool is not sealed and acknowledged.
+	checksums []uint32
 	// referenceCount counts the caller and the writes in progress.
 	referenceCount atomic.Int64
 	isClosed       atomic.Bool
@@ -127,9 +130,21 @@ func (u *Upload) acceptBytes(digest hash.Hash, data []byte) error {
 		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
 	}
 	digest.Write(data)
+	u.updateChecksums(u.Size-int64(len(data)), data)
 	if u.spooled != nil {
 		return u.spooled.appendBytes(data)
 	}
 	u.data = u.data[:u.Size]
 	return nil
+}
+
+func (u *Upload) updateChecksums(offset int64, data []byte) {
+	for len(data) > 0 {
+		if offset%segmentBytes == 0 {
+			u.checksums = append(u.checksums, 0)
+		}
+		length, last := min(int64(len(data)), segmentBytes-offset%segmentBytes), &u.checksums[len(u.checksums)-1]
+		*last = crc32.Update(*last, castagnoliTable, data[:length])
+		offset, data = offset+length, data[length:]
+	}
 }

@@ -1,21 +1,18 @@
 package gateway
 
 import (
-	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// The tail latency is a running 95th percentile of the time that fetches take beyond their transfer time.
+	// A tailEstimator moves by tailStep for each sample, within the two limits.
 	tailQuantile       = 0.95
 	tailStep           = 0.05
 	initialTailLatency = 10 * time.Millisecond
@@ -24,6 +21,8 @@ const (
 	// minProbeDelay is the least silence before a probe, and the least time that a peer gets to answer it.
 	minProbeDelay = 25 * time.Millisecond
 	probeTimeout  = 5 * time.Second
+	// maxProbeSampleFactor, times the probe delay, is the longest round trip that counts as a sample.
+	maxProbeSampleFactor = 8
 	// reprobeInterval is the least time between probes of a peer that stays silent.
 	reprobeInterval = 500 * time.Millisecond
 
@@ -70,15 +69,17 @@ const (
 
 // scheduler keeps what a gateway has measured about peers.
 type scheduler struct {
-	gateway     *Gateway
-	peers       sync.Map // peer ID to *peerState
-	tailLatency atomic.Int64
-	hedgeTokens atomic.Int64
+	gateway *Gateway
+	peers   sync.Map // peer ID to *peerState
+	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
+	fetchTail, probeTail tailEstimator
+	hedgeTokens          atomic.Int64
 }
 
 func newScheduler(g *Gateway) *scheduler {
 	s := &scheduler{gateway: g}
-	s.tailLatency.Store(int64(initialTailLatency))
+	s.fetchTail.nanoseconds.Store(int64(initialTailLatency))
+	s.probeTail.nanoseconds.Store(int64(initialTailLatency))
 	s.hedgeTokens.Store(maxHedgeTokens)
 	return s
 }
@@ -91,18 +92,26 @@ func (s *scheduler) getPeer(peerID uint64) *peerState {
 	return state.(*peerState)
 }
 
-func (s *scheduler) getTailLatency() time.Duration { return time.Duration(s.tailLatency.Load()) }
+func (s *scheduler) getTailLatency() time.Duration { return s.fetchTail.getLatency() }
 
-// getProbeDelay grows with the tail latency, so that an overloaded gateway does not take every peer for stalled.
-func (s *scheduler) getProbeDelay() time.Duration { return max(2*s.getTailLatency(), minProbeDelay) }
+// getProbeDelay grows when fetches and probes are both slow, so that an overloaded gateway does not take every peer
+// for stalled. Saturated uplinks slow only the fetches, and leave it short.
+func (s *scheduler) getProbeDelay() time.Duration {
+	return max(2*min(s.fetchTail.getLatency(), s.probeTail.getLatency()), minProbeDelay)
+}
 
-// recordLatency moves the quantile estimate by one step. A concurrent update may be lost, which only skips a sample.
-func (s *scheduler) recordLatency(sample time.Duration) {
-	tail, factor := s.getTailLatency(), 1-tailStep*(1-tailQuantile)
+// tailEstimator tracks the 95th percentile of a stream of latencies.
+type tailEstimator struct{ nanoseconds atomic.Int64 }
+
+func (e *tailEstimator) getLatency() time.Duration { return time.Duration(e.nanoseconds.Load()) }
+
+// addSample may lose a concurrent update, which only skips a sample.
+func (e *tailEstimator) addSample(sample time.Duration) {
+	tail, factor := e.getLatency(), 1-tailStep*(1-tailQuantile)
 	if sample > tail {
 		factor = 1 + tailStep*tailQuantile
 	}
-	s.tailLatency.Store(int64(min(max(time.Duration(float64(tail)*factor), minTailLatency), maxTailLatency)))
+	e.nanoseconds.Store(int64(min(max(time.Duration(float64(tail)*factor), minTailLatency), maxTailLatency)))
 }
 
 func (s *scheduler) earnHedgeToken() {
@@ -231,102 +240,4 @@ func updateAverage(average, sample float64) float64 {
 		return sample
 	}
 	return average + estimateWeight*(sample-average)
-}
-
-// recordResult updates the peer's liveness from a call that the gateway did not cancel.
-func (p *peerState) recordResult(now time.Time, err error) {
-	code := link.GetCode(err)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if code != link.CodeUnavailable {
-		p.answeredAt, p.silentSince = now, time.Time{}
-	} else if p.silentSince.IsZero() {
-		p.silentSince = now
-	}
-}
-
-// penalize ranks the peer behind the healthy holders for a time.
-func (p *peerState) penalize(duration time.Duration) {
-	until := time.Now().Add(duration)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if until.After(p.penalizedUntil) {
-		p.penalizedUntil = until
-	}
-}
-
-// checkSilence probes the peer if a call that began at startedAt has heard nothing from it for the probe delay.
-// It returns for how long probes have gone unanswered during that call.
-func (p *peerState) checkSilence(now, startedAt time.Time) time.Duration {
-	if now.Sub(startedAt) >= p.scheduler.getProbeDelay() {
-		p.probeIfQuiet(now)
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.silentSince.IsZero() {
-		return 0
-	}
-	return min(now.Sub(p.silentSince), now.Sub(startedAt))
-}
-
-// probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
-// that has vanished.
-func (p *peerState) probeIfQuiet(now time.Time) {
-	p.mutex.Lock()
-	shouldProbe := !p.isProbing && now.Sub(p.answeredAt) >= p.scheduler.getProbeDelay() &&
-		(p.silentSince.IsZero() || now.Sub(p.probedAt) >= reprobeInterval)
-	if shouldProbe {
-		p.isProbing, p.probedAt = true, now
-		if p.silentSince.IsZero() {
-			p.silentSince = now
-		}
-	}
-	p.mutex.Unlock()
-	if !shouldProbe {
-		return
-	}
-	g := p.scheduler.gateway
-	g.metrics.probes.Inc()
-	g.startGoroutine(func() {
-		ctx, cancel := context.WithTimeout(g.ctx, probeTimeout)
-		defer cancel()
-		_, err := wire.Locate.Call(ctx, g.peers.Route(p.id), &wire.LocateRequest{})
-		p.recordResult(time.Now(), err)
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.isProbing = false
-	})
-}
-
-// guardCall runs call, and cancels it when the peer stops answering probes or after timeout.
-func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call func(context.Context, link.Caller) error) error {
-	callContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	startedAt := time.Now()
-	var check func()
-	check = func() {
-		now := time.Now()
-		switch {
-		case callContext.Err() != nil:
-		case p.checkSilence(now, startedAt) > silenceTimeout:
-			cancel(link.Errorf(link.CodeUnavailable, "silent for %v", silenceTimeout))
-		case now.Sub(startedAt) > timeout:
-			cancel(link.Errorf(link.CodeUnavailable, "no response within %v", timeout))
-		default:
-			time.AfterFunc(guardInterval, check)
-		}
-	}
-	defer time.AfterFunc(guardInterval, check).Stop()
-
-	err := call(callContext, p.scheduler.gateway.peers.Route(p.id))
-	if ctx.Err() == nil {
-		p.recordResult(time.Now(), err)
-	}
-	if err == nil {
-		return nil
-	}
-	if callContext.Err() != nil {
-		err = context.Cause(callContext)
-	}
-	return fmt.Errorf("peer %016x: %w", p.id, err)
 }

@@ -76,6 +76,9 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 	if _, err := s.upload.spooled.file.ReadAt(plain, chunks.getPlainOffset()); err != nil {
 		return fmt.Errorf("read spool file: %w", err)
 	}
+	if len(plain) > 0 && crc32.Checksum(plain, castagnoliTable) != s.upload.checksums[index] {
+		return fmt.Errorf("part %d of the spool file failed its checksum", index)
+	}
 	part := newSealedPart(s.cipher.Seal(sealedBuffer[:0], plain, chunks.first))
 	partBuffers.Put(plainBuffer)
 	return use(part)

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"errors"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+func deleteFile(t *testing.T, g *Gateway, file testFile) {
+	t.Helper()
+	if found, err := g.Delete(t.Context(), file.sha256, nil); !found || err != nil {
+		t.Fatalf("Delete returned %t, %v", found, err)
+	}
+}
+
+func TestDeleteInvalidatesCache(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		expectRead(t, g, file, nil)
+		if _, err := g.Delete(t.Context(), file.sha256, []byte("conflict")); !errors.Is(err, ErrReferenced) {
+			t.Errorf("Delete returned %v", err)
+		}
+		deleteFile(t, g, file)
+		expectRead(t, g, file, ErrNotFound)
+		expectRead(t, g, c.addFile(1, 100, 1), nil)
+	})
+}
+
+func TestDeleteDuringFetchHidesFileFromLaterReads(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		c.peers[0].readDelay.Store(int64(time.Second))
+		var earlier sync.WaitGroup
+		earlier.Go(func() { expectRead(t, g, file, nil) })
+		synctest.Wait()
+		deleteFile(t, g, file)
+		expectRead(t, g, file, ErrNotFound)
+		earlier.Wait()
+		expectRead(t, g, file, ErrNotFound)
+	})
+}
+
+func TestDeleteDuringLookupHidesFileFromLaterReads(t *testing.T) {
+	for name, hasLease := range map[string]bool{"lease": true, "no_lease": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				file := c.addFile(1, 100, 1)
+				c.isWatchStopped.Store(!hasLease)
+				time.Sleep(2 * mockLease)
+				c.lookupDelay.Store(int64(20 * time.Millisecond))
+				var earlier sync.WaitGroup
+				earlier.Go(func() { _, _ = readRange(t.Context(), g, file, 0, -1) })
+				synctest.Wait()
+				deleteFile(t, g, file)
+				expectRead(t, g, file, ErrNotFound)
+				earlier.Wait()
+				expectRead(t, g, file, ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestReadAfterUploadIgnoresOlderLookup(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.lookupDelay.Store(int64(20 * time.Millisecond))
+		var earlier sync.WaitGroup
+		earlier.Go(func() { expectRead(t, g, c.generateFile(1, 100), ErrNotFound) })
+		synctest.Wait()
+		expectRead(t, g, c.addFile(1, 100, 1), nil)
+		earlier.Wait()
+	})
+}
+
+func TestExpiredLeaseRequiresConfirmation(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted, kept := c.addFile(1, 100, 1), c.addFile(2, 100, 1)
+		expectRead(t, g, deleted, nil)
+		expectRead(t, g, kept, nil)
+		c.isWatchStopped.Store(true)
+		deleteFile(t, g, deleted)
+		expectRead(t, g, deleted, ErrNotFound)
+		if !expectRead(t, g, kept, nil) {
+			t.Error("a confirmed file was not served from the cache")
+		}
+		c.leader.isStopped.Store(true)
+		if expectRead(t, g, kept, nil) {
+			t.Error("an unconfirmed file was served from the cache")
+		}
+	})
+}
+
+func TestStaleReplicaDoesNotReviveDeletedFile(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted, kept := c.addFile(1, 100, 1), c.addFile(2, 100, 1)
+		c.frozenRecords = maps.Clone(c.records)
+		deleteFile(t, g, deleted)
+		c.lookupDelay.Store(int64(200 * time.Millisecond))
+		expectRead(t, g, deleted, ErrNotFound)
+		c.leader.isStopped.Store(true)
+		expectRead(t, g, deleted, ErrUnavailable)
+		expectRead(t, g, kept, nil)
+		c.follower.isStopped.Store(true)
+		expectRead(t, g, deleted, ErrUnavailable)
+	})
+}
+
+func TestLookupHedgesPausedLeader(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		c.leader.isPaused.Store(true)
+		for range 20 {
+			startedAt := time.Now()
+			expectRead(t, g, file, nil)
+			if elapsed := time.Since(startedAt); elapsed > 600*time.Millisecond {
+				t.Errorf("the read took %v", elapsed)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+}
+
+func TestReadLocatesFileWithoutCoordinators(t *testing.T) {
+	runSimulation(t, 6, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 3*crypt.ChunkSize, 2, 3, 4)
+		c.leader.isStopped.Store(true)
+		c.follower.isStopped.Store(true)
+		// Peer 1 claims a wrong size first, peer 2 has a genuine prefix, and peer 3 has a corrupt chunk.
+		c.peers[0].claimedSize.Store(1 << 40)
+		c.peers[1].setCopy(file.id, c.peers[1].getCopy(file.id)[:crypt.SealedChunkSize])
+		c.peers[2].corruptChunk(file.id, 0)
+		c.peers[2].latency.Store(int64(10 * time.Millisecond))
+		c.peers[3].latency.Store(int64(200 * time.Millisecond))
+		c.peers[5].isPaused.Store(true)
+		if size, err := g.Stat(t.Context(), file.sha256); size != int64(len(file.data)) || err != nil {
+			t.Errorf("Stat returned %d, %v", size, err)
+		}
+		expectRead(t, g, file, nil)
+		expectRead(t, g, c.generateFile(2, 10), ErrUnavailable)
+	})
+}

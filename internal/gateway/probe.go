@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// recordResult updates the peer's liveness from a call that the gateway did not cancel.
+func (p *peerState) recordResult(now time.Time, err error) {
+	code := link.GetCode(err)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if code != link.CodeUnavailable {
+		p.answeredAt, p.silentSince = now, time.Time{}
+	} else if p.silentSince.IsZero() {
+		p.silentSince = now
+	}
+}
+
+// penalize ranks the peer behind the healthy holders for a time.
+func (p *peerState) penalize(duration time.Duration) {
+	until := time.Now().Add(duration)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if until.After(p.penalizedUntil) {
+		p.penalizedUntil = until
+	}
+}
+
+// checkSilence probes the peer if a call that began at startedAt has heard nothing from it for the probe delay.
+// It returns for how long probes have gone unanswered during that call.
+func (p *peerState) checkSilence(now, startedAt time.Time) time.Duration {
+	if now.Sub(startedAt) >= p.scheduler.getProbeDelay() {
+		p.probeIfQuiet(now)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.silentSince.IsZero() {
+		return 0
+	}
+	return min(now.Sub(p.silentSince), now.Sub(startedAt))
+}
+
+// probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
+// that has vanished.
+func (p *peerState) probeIfQuiet(now time.Time) {
+	p.mutex.Lock()
+	shouldProbe := !p.isProbing && now.Sub(p.answeredAt) >= p.scheduler.getProbeDelay() &&
+		(p.silentSince.IsZero() || now.Sub(p.probedAt) >= reprobeInterval)
+	if shouldProbe {
+		p.isProbing, p.probedAt = true, now
+		if p.silentSince.IsZero() {
+			p.silentSince = now
+		}
+	}
+	p.mutex.Unlock()
+	if !shouldProbe {
+		return
+	}
+	g := p.scheduler.gateway
+	g.metrics.probes.Inc()
+	g.startGoroutine(func() {
+		ctx, cancel := context.WithTimeout(g.ctx, probeTimeout)
+		defer cancel()
+		_, err := wire.Locate.Call(ctx, g.peers.Route(p.id), &wire.LocateRequest{})
+		p.recordResult(time.Now(), err)
+		// A much later answer comes from a peer that was paused, and says nothing about round trips.
+		if roundTrip := time.Since(now); err == nil && roundTrip < maxProbeSampleFactor*p.scheduler.getProbeDelay() {
+			p.scheduler.probeTail.addSample(roundTrip)
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isProbing = false
+	})
+}
+
+// guardCall runs call, and cancels it when the peer stops answering probes or after timeout.
+func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call func(context.Context, link.Caller) error) error {
+	callContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startedAt := time.Now()
+	var check func()
+	check = func() {
+		now := time.Now()
+		switch {
+		case callContext.Err() != nil:
+		case p.checkSilence(now, startedAt) > silenceTimeout:
+			cancel(link.Errorf(link.CodeUnavailable, "silent for %v", silenceTimeout))
+		case now.Sub(startedAt) > timeout:
+			cancel(link.Errorf(link.CodeUnavailable, "no response within %v", timeout))
+		default:
+			time.AfterFunc(guardInterval, check)
+		}
+	}
+	defer time.AfterFunc(guardInterval, check).Stop()
+
+	err := call(callContext, p.scheduler.gateway.peers.Route(p.id))
+	if ctx.Err() == nil {
+		p.recordResult(time.Now(), err)
+	}
+	if err == nil {
+		return nil
+	}
+	if callContext.Err() != nil {
+		err = context.Cause(callContext)
+	}
+	return fmt.Errorf("peer %016x: %w", p.id, err)
+}
