@@ -131,7 +131,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	if created {
 		file.State = catalogpb.FileRecord_STATE_COMMITTED
 		volume.Pending, volume.Live = volume.Pending.Subtract(generation), volume.Live.Union(generation)
-		volume.LiveBytes += file.SealedSize
+		volume.addBytes(file.SealedSize, 1)
 	}
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
@@ -190,7 +190,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		t.write(makeFileKey(command.FileId), file)
 		return Result{Changed: true}
 	}
-	t.editVolume(file.VolumeId).LiveBytes -= file.SealedSize
+	t.editVolume(file.VolumeId).addBytes(file.SealedSize, -1)
 	t.killFile(command.FileId, file)
 	t.meta.DeleteCount++
 	t.write(makeKey(prefixDelete, t.meta.DeleteCount), &wire.FileEntry{FileId: command.FileId})

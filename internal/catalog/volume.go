@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
@@ -65,8 +66,9 @@ type Volume struct {
 	LastPlacement  uint32
 	// Live is the committed generations, and Pending those being uploaded. Every other one up to LastGeneration is dead.
 	Live, Pending seqset.Set
-	LiveBytes     int64
-	Holders       []Holder
+	// LiveBytes is the encrypted size of the live files, and FileBytes their size before encryption.
+	LiveBytes, FileBytes int64
+	Holders              []Holder
 }
 
 // FindPlacement returns the holder with a placement number, or nil.
@@ -117,6 +119,13 @@ func (v *Volume) addHolder(peerID uint64, state HolderState) *Holder {
 	return &v.Holders[len(v.Holders)-1]
 }
 
+// addBytes adds a file's size to the volume's totals, or with sign -1 subtracts it.
+func (v *Volume) addBytes(sealedSize, sign int64) {
+	chunkCount := (sealedSize + crypt.SealedChunkSize - 1) / crypt.SealedChunkSize
+	v.LiveBytes += sign * sealedSize
+	v.FileBytes += sign * (sealedSize - chunkCount*(crypt.SealedChunkSize-crypt.ChunkSize))
+}
+
 // killGeneration makes a pending or live generation dead, and orders every holder to remove it.
 func (v *Volume) killGeneration(generation uint64) {
 	dead := seqset.Of(generation)
@@ -144,7 +153,7 @@ func (v *Volume) clone() *Volume {
 func (v *Volume) encode() *catalogpb.VolumeRecord {
 	record := &catalogpb.VolumeRecord{
 		Version: v.Version, LastGeneration: v.LastGeneration, LastPlacement: v.LastPlacement,
-		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes,
+		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes, FileBytes: v.FileBytes,
 		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)),
 	}
 	for index, holder := range v.Holders {
@@ -160,7 +169,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 	volume := &Volume{
 		ID: id, Version: record.Version, LastGeneration: record.LastGeneration, LastPlacement: record.LastPlacement,
-		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes,
+		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes, FileBytes: record.FileBytes,
 		Holders: make([]Holder, len(record.Holders)),
 	}
 	for index, holder := range record.Holders {

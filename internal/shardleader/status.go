@@ -34,7 +34,7 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 
 // totals sums the shard's volumes as they were last assessed.
 type totals struct {
-	fileCount, sealedBytes, volumeCount int64
+	fileCount, fileBytes, sealedBytes, volumeCount int64
 	// filesByReachable and filesByCounted are histograms of the files' copy counts.
 	filesByReachable, filesByCounted []int64
 }
@@ -46,6 +46,7 @@ func (t *totals) add(state *volumeState, weight int64) {
 	}
 	t.fileCount += weight * state.assessed.Live.Count()
 	t.sealedBytes += weight * state.assessed.LiveBytes
+	t.fileBytes += weight * state.assessed.FileBytes
 	t.volumeCount += weight
 	t.filesByReachable = state.reachable.addToHistogram(t.filesByReachable, weight)
 	t.filesByCounted = state.counted.addToHistogram(t.filesByCounted, weight)
@@ -53,7 +54,7 @@ func (t *totals) add(state *volumeState, weight int64) {
 
 func (t *totals) summarize(copyLimit, activeTransfers int) *wire.ShardStatus {
 	status := &wire.ShardStatus{
-		FileCount: t.fileCount, SealedBytes: t.sealedBytes, VolumeCount: t.volumeCount,
+		FileCount: t.fileCount, FileBytes: proto.Int64(t.fileBytes), SealedBytes: t.sealedBytes, VolumeCount: t.volumeCount,
 		FilesByReachableCopies: slices.Clone(t.filesByReachable), ActiveTransfers: int64(activeTransfers),
 	}
 	for copyCount, fileCount := range t.filesByCounted {

@@ -36,7 +36,7 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 		}
 		plan = l.planUpload(table, file, request.FailedPeerIds)
 	})
-	if !plan.getSpread().covers(plan.required) {
+	if !plan.getSpread().covers(plan.required) || plan.vacancyCount > 0 {
 		if plan, err = l.growVolume(ctx, file, request.FailedPeerIds); err != nil {
 			return nil, err
 		}
@@ -83,6 +83,9 @@ type uploadPlan struct {
 	required spread
 	targets  []*wire.UploadTarget
 	factors  []policy.Factors
+	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
+	// fewer when deleted content returns to it.
+	vacancyCount int
 }
 
 func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
@@ -92,11 +95,15 @@ func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
 	plan := &uploadPlan{required: groupSpread}
+	candidates := slices.DeleteFunc(slices.Clone(l.Shard.GetVolume(file.VolumeId).Holders), func(holder catalog.Holder) bool {
+		return !holder.IsWritable() || table.Find(holder.PeerID).State == policy.StateExpired
+	})
 	if !isKnown {
 		plan.required = getRequiredSpread(table)
+		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(l.Shard.GetVolume(file.VolumeId).Holders), func(holder catalog.Holder) bool {
-		return !holder.IsWritable() || !table.Find(holder.PeerID).IsOnline() || slices.Contains(failedPeerIDs, holder.PeerID)
+	candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
+		return !table.Find(holder.PeerID).IsOnline() || slices.Contains(failedPeerIDs, holder.PeerID)
 	})
 	choose := func(isChosen func(hasCopy bool, factors policy.Factors) bool) {
 		candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
@@ -154,7 +161,7 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 	}
 }
 
-// selectNewHolders returns peers that would improve a plan's spread. It returns none if they would still not reach
+// selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if they would still not reach
 // three groups, so that a refused upload uses no slot.
 func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
 	volume, factors := l.Shard.GetVolume(file.VolumeId), slices.Clone(plan.factors)
@@ -162,11 +169,12 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 	for _, target := range plan.targets {
 		indexes = append(indexes, table.Find(target.PeerId).Index)
 	}
-	for !countSpread(factors).covers(plan.required) {
+	for !countSpread(factors).covers(plan.required) || len(peerIDs) < plan.vacancyCount {
+		isSpread := countSpread(factors).covers(plan.required)
 		index, ok := l.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
 			peerID := table.Peers[index].ID
 			return volume.FindPeer(peerID) == nil && !slices.Contains(failedPeerIDs, peerID) &&
-				improvesSpread(factors, table.Population.GetFactors(index), plan.required)
+				(isSpread || improvesSpread(factors, table.Population.GetFactors(index), plan.required))
 		})
 		if !ok {
 			break

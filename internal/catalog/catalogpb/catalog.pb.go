@@ -342,6 +342,7 @@ type VolumeRecord struct {
 	Pending        []byte                 `protobuf:"bytes,5,opt,name=pending,proto3" json:"pending,omitempty"`
 	LiveBytes      int64                  `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	Holders        []*HolderRecord        `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
+	FileBytes      int64                  `protobuf:"varint,8,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -423,6 +424,13 @@ func (x *VolumeRecord) GetHolders() []*HolderRecord {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *VolumeRecord) GetFileBytes() int64 {
+	if x != nil {
+		return x.FileBytes
+	}
+	return 0
 }
 
 type HolderRecord struct {
@@ -1507,7 +1515,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xff\x01\n" +
+	"\rSTATE_DELETED\x10\x03\"\x9e\x02\n" +
 	"\fVolumeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12%\n" +
@@ -1516,7 +1524,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\apending\x18\x05 \x01(\fR\apending\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x06 \x01(\x03R\tliveBytes\x128\n" +
-	"\aholders\x18\a \x03(\v2\x1e.holdfast.catalog.HolderRecordR\aholders\"\xdd\x01\n" +
+	"\aholders\x18\a \x03(\v2\x1e.holdfast.catalog.HolderRecordR\aholders\x12\x1d\n" +
+	"\n" +
+	"file_bytes\x18\b \x01(\x03R\tfileBytes\"\xdd\x01\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
