@@ -104,6 +104,9 @@ func testOldDiskWithOldMembership(t *testing.T) {
 	node.filesystem = disk
 	startNodes(c.nodes[:3]...)
 	c.requireNoLeader()
+	if !node.getStatus().Recovering {
+		t.Fatal("the replica recovered with answers only from removed members")
+	}
 	startNodes(c.nodes[3:]...)
 	c.verifyReplicas(voters...)
 }

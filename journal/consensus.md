@@ -1,0 +1,61 @@
+# Consensus: recovery from old disks, and the write path
+
+## Problem
+
+Raft assumes that a synced write stays. Holdfast promises that a coordinator with an old or empty disk catches up before
+it votes. Reading etcd's Raft showed four ways in which such a member does harm: it votes for a log that lacks a commit;
+it votes twice in a term; the leader never lowers its match index, so it is never repaired; and a heartbeat's commit
+index is applied unchecked.
+
+## Recovery
+
+| Option | Result |
+| --- | --- |
+| Rejoin only through a live leader | Rejected: a restart of the whole cluster has no leader. |
+| A new member ID at each start | Rejected: the membership change needs a quorum, so it has the same problem. |
+| Survey the other voters | Chosen. `docs/consensus.md` has the rules. |
+
+The first version of the survey, `n - quorum + 1` answers with a term floor and a log floor, is enough for three
+voters. Working through five voters and membership changes found these holes before any code was written:
+
+- The silent fifth member can be a candidate that holds the asker's forgotten vote, or a leader that holds its forgotten
+  acknowledgement, and can complete that quorum after the survey. Members now report the highest term for which they
+  granted a pre-vote, and a second round moves past that term unless its leader answered.
+- A quorum can belong to a membership that the others have in their logs but have not applied. The survey must satisfy
+  those memberships too.
+- Removed members that answer "empty" would let an old disk finish a survey of an obsolete membership. They keep a tombstone.
+- Skipping the survey after `Bootstrap` is unsafe when `init` is resumed on a wiped member, so new groups survey as well.
+
+Resetting the match index by forcing an election would interrupt writes. Instead the leader removes and adds the member
+in its own tracker, with a placeholder voter in between so that no intermediate quorum is smaller.
+
+A wrong guess: that the heartbeat's danger is only the panic on a commit index beyond the log. Limiting the index to
+the last entry avoids the panic, but then an old disk with a since-overwritten entry commits that entry. The follower
+accepts a heartbeat's commit index only if its log ends in the leader's term.
+
+Each safeguard was disabled in turn to check that a test depends on it:
+
+| Disabled | Result |
+| --- | --- |
+| The log floor | A leader is elected that must not be |
+| The match index reset | An old disk never catches up |
+| The heartbeat's term check | The test with an overwritten entry never finishes |
+| The log's sync | Two commands are acknowledged with the same result after a power loss |
+| Log retention during a snapshot | The member needs a second snapshot |
+| The tombstone in survey answers | Passed at first, because a tombstone also blocks the old member's pre-votes. The test now checks that the replica stays in recovery. |
+
+The five-voter fence is covered by tests of its rule and of liveness, not by a reproduction of the delayed vote.
+
+## Write path
+
+The Raft loop does no writes. One goroutine writes the log and one applies, each taking everything queued during its
+previous batch. Proposals that arrive during a write are packed into one entry, so no timer is needed. With three voters
+on a busy 32-core machine and one shared disk, 1 client got 570 commands/s, 64 got 15,700 and 1,024 got 94,700, against
+a goal of 30,000. Latency stays within a few syncs, so throughput follows the number of concurrent proposals. No other
+design was built, and the gains of packing and of asynchronous writes were not measured separately.
+
+Asynchronous writes have a cost: a leader with a stalled disk still sends heartbeats and is never deposed. It now
+transfers the leadership when one write takes 2 s.
+
+Snapshots ran at 773,000 records/s for 2 million records, including the membership change. Extrapolated, not measured,
+200 million records take over 4 minutes, which is why a leader retains its log for a member that is being rebuilt.
