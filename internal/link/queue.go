@@ -49,6 +49,8 @@ type sendQueue struct {
 	// control holds encoded frames. They precede all others, so an abort arrives before its lane's next message.
 	control []byte
 	lanes   [laneCount]struct{ head, tail *message }
+	// size is the unsent bytes of all messages.
+	size int
 	// occupied has one bit for each lane that has a message.
 	occupied uint32
 	// lastForegroundLane and lastBackgroundLane are the round-robin cursors.
@@ -112,6 +114,7 @@ func (q *sendQueue) clear() {
 }
 
 func (q *sendQueue) addQueuedBytes(m *message, delta int) {
+	q.size += delta
 	if q.uplink != nil && !m.isBackground {
 		q.uplink.queuedBytes.Add(int64(delta))
 	}

@@ -3,6 +3,7 @@
 package link
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
 	"os"
@@ -41,6 +42,7 @@ type socketReader struct {
 	buffer  *[bufferSize]byte
 	unread  []byte
 	err     error
+	records recordScanner
 }
 
 func (r *socketReader) Read(p []byte) (int, error) {
@@ -52,12 +54,35 @@ func (r *socketReader) Read(p []byte) (int, error) {
 			return 0, r.err
 		}
 	}
-	n := copy(p, r.unread)
+	n := copy(p, r.unread[:r.records.advance(r.unread[:min(len(p), len(r.unread))])])
 	if r.unread = r.unread[n:]; len(r.unread) == 0 {
 		bufferPool.Put(r.buffer)
 		r.buffer, r.unread = nil, nil
 	}
 	return n, nil
+}
+
+// recordScanner finds the ends of TLS records. crypto/tls never shrinks its input buffer, and doubles it when a read
+// continues into the next record, so socketReader ends each read at a record boundary.
+type recordScanner struct {
+	header                    [5]byte // The last two bytes are the length of the body.
+	headerSize, bodyRemaining int
+}
+
+// advance consumes the bytes of data that belong to the current record, and returns their count.
+func (s *recordScanner) advance(data []byte) int {
+	count := copy(s.header[s.headerSize:], data)
+	if s.headerSize += count; s.headerSize < len(s.header) {
+		return count
+	}
+	if count > 0 {
+		s.bodyRemaining = int(binary.BigEndian.Uint16(s.header[3:]))
+	}
+	bodyCount := min(len(data)-count, s.bodyRemaining)
+	if s.bodyRemaining -= bodyCount; s.bodyRemaining == 0 {
+		s.headerSize = 0
+	}
+	return count + bodyCount
 }
 
 // readAvailable returns false when the read would block.

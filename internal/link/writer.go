@@ -1,6 +1,7 @@
 package link
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	maxBatchSize     = 128 << 10
 	fastWriteTime    = 5 * time.Millisecond
 	slowWriteTime    = 50 * time.Millisecond
+
+	// minCallsToYield is the number of calls in progress from which the writer yields before a small batch.
+	minCallsToYield = 4
 
 	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
 	writeTimeout = time.Minute
@@ -44,6 +48,9 @@ func (c *Conn) claimWriterLocked() bool {
 // runWriter sends batches until the queue is empty. Messages that are queued during a write share the next one.
 func (c *Conn) runWriter() {
 	for {
+		if c.canGrowBatch() {
+			runtime.Gosched()
+		}
 		buffer := bufferPool.Get().(*[bufferSize]byte)
 		batch, delay := c.takeBatch(buffer[:0])
 		if len(batch) > 0 {
@@ -56,6 +63,14 @@ func (c *Conn) runWriter() {
 			return
 		}
 	}
+}
+
+// canGrowBatch reports whether other calls are in progress and the next batch has room for their messages. Yielding
+// to their goroutines first saves system calls.
+func (c *Conn) canGrowBatch() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.outgoing)+len(c.incoming) >= minCallsToYield && c.queue.size > 0 && c.queue.size < c.batchSize/2
 }
 
 // takeBatch returns frames to write, or a time to wait for the uplink, or neither when the writer must stop.
