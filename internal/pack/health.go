@@ -17,7 +17,7 @@ const (
 	// stallTimeout is the age of an unfinished disk operation at which the disk counts as stalled.
 	stallTimeout = 10 * time.Second
 	// minProbeInterval bounds the rate of probes, which GetHealth triggers.
-	minProbeInterval = 200 * time.Millisecond
+	minProbeInterval = 2 * time.Second
 	// syncProbeInterval is the time between the probes of a healthy disk that also write and sync.
 	syncProbeInterval = 30 * time.Second
 

@@ -57,7 +57,7 @@ func (m *memoryFileSystem) execute(operation, path string, action func() error) 
 	if err == nil {
 		m.update(func() { err = action() })
 	}
-	if err == nil || err == io.EOF {
+	if err == nil || errors.Is(err, io.EOF) {
 		return err
 	}
 	return &fs.PathError{Op: operation, Path: path, Err: err}

@@ -35,9 +35,12 @@ type session struct {
 
 func (s *session) run(ctx context.Context) error {
 	d := s.daemon
+	idleTimer := time.NewTimer(0)
+	defer idleTimer.Stop()
 	mux := d.newMux()
 	wire.Ping.Handle(mux, func(_ context.Context, request *wire.PingRequest) (*wire.PeerHealth, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
+		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
 		return d.store.GetHealth(), nil
 	})
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -66,7 +69,7 @@ func (s *session) run(ctx context.Context) error {
 	if hello.RenewCertificate {
 		renewal.Go(func() { d.renewCertificate(ctx, conn) })
 	}
-	return s.watchLink(ctx, conn)
+	return s.watchLink(ctx, conn, idleTimer)
 }
 
 func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloResponse, error) {
@@ -89,13 +92,15 @@ func (s *session) applySettings(gatewayAddresses []string, heartbeatIntervalMs i
 	}
 }
 
+func (s *session) getSilenceTimeout() time.Duration {
+	return silenceIntervals * time.Duration(s.heartbeatInterval.Load())
+}
+
 // watchLink returns when the link closes or is silent for silenceIntervals.
 //
 // After half of that time it repeats Hello. A connection that ended while the computer slept, or whose address
 // changed, looks merely idle until something is sent on it, and then fails at once.
-func (s *session) watchLink(ctx context.Context, conn *link.Conn) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+func (s *session) watchLink(ctx context.Context, conn *link.Conn, timer *time.Timer) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -104,7 +109,7 @@ func (s *session) watchLink(ctx context.Context, conn *link.Conn) error {
 			return conn.Err()
 		case <-timer.C:
 		}
-		timeout, idleTime := silenceIntervals*time.Duration(s.heartbeatInterval.Load()), conn.GetIdleTime()
+		timeout, idleTime := s.getSilenceTimeout(), conn.GetIdleTime()
 		if idleTime < timeout/2 {
 			timer.Reset(timeout/2 - idleTime)
 			continue

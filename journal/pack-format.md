@@ -1,0 +1,54 @@
+# Pack format
+
+## Problem
+
+A peer must acknowledge only durable files, accept parts in any order, and start without scanning data. Operators of
+similar systems report slow start-up scans and peers that cannot delete on a full disk.
+[docs/pack-format.md](../docs/pack-format.md) describes the result. All numbers are from one shared, loaded 32-core VM with ext4.
+
+## Where the index lives
+
+| Option | Verdict |
+| --- | --- |
+| Length-prefixed records, scanned at start | Not built. One seek per file, and a hole or a damaged length hides every later record. |
+| An index file beside the pack | Not built. Two syncs per commit, and compaction would have to replace two files atomically. |
+| Chained blocks of fixed slots inside the pack | Chosen. One sync, one rename, and a bad slot hides no other. |
+
+Opening 300,000 files in 1,500 packs takes 0.20 to 0.23 s from the page cache, with 78 bytes of heap per file.
+A cold start on a rotating disk is not measured; that case needs three reads per pack.
+
+## One sync or two
+
+Syncing the data before writing its record needs no verification at start. The alternative syncs both at once, and
+verifies the records above a watermark that is written after the sync. Both were timed alternately with
+`BenchmarkAppend -cpu 1 -benchtime 1500x`; the two-sync variant was an extra `Sync` at the top of `syncRecords`.
+
+| Microseconds per 16 KiB file, three runs | 1 writer | 32 writers |
+| --- | --- | --- |
+| One sync | 1,423; 1,208; 981 | 268; 174; 172 |
+| Two syncs | 2,289; 1,392; 2,404 | 372; 179; 204 |
+
+One sync won every pair, with much noise. The watermark is needed in either design: after a kill, a record can be in the
+page cache only, and without the watermark start-up would have to sync every pack before listing its inventory.
+
+## Reclaiming space
+
+Compaction alone needs free space, and rewrites 256 MB to free one file. Hole punching alone is not portable and leaves
+the file's length unchanged. The store does both. With 40 peer processes, 40 files of 3 MB occupied 961 MB of packs,
+and 0.7 MB 11 s after their deletion.
+
+## What the tests found
+
+The power-loss model showed that replay and live state could differ. Replay applied a drop before merging records, so a
+tombstone that a newer generation had superseded came back. No data was at risk; replay now merges first.
+
+## Process footprint
+
+With 40 peers and two gateways, the median peer had 5.4 MiB of anonymous memory and 7 threads when idle, 10.6 MiB
+(at most 12.9) right after the 3 MB uploads and reads, and 6.0 MiB 11 s later. Resident size is 22 MiB higher, which is
+the executable, shared between processes.
+
+The first version probed the directory on every ping and gave each link a periodic silence timer. With two gateways
+pinging once a second, an idle peer used 1.89, 1.50 and 1.69 ms of CPU per second. Probing at most every 2 s and
+postponing the timer on each ping gave 1.43, 1.30 and 1.33 ms in a cluster that ran at the same time. The two changes
+were not measured separately, and the remainder was not profiled.
