@@ -7,8 +7,6 @@ import (
 	"math"
 	"os"
 	"regexp"
-	"runtime"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -22,11 +20,7 @@ import (
 
 const (
 	defaultQuotaBytes = 50e9
-	// A peer is bound by its uplink and disk, and shares its computer with the volunteer or with 1,000 other peers.
-	peerMaxProcs  = 2
-	peerGCPercent = 50
-
-	maxTimeZoneHours = 24
+	maxTimeZoneHours  = 24
 )
 
 type peerFlags struct {
@@ -73,22 +67,11 @@ func (f *peerFlags) runPeer(command *cobra.Command) (err error) {
 		}
 		f.invitation = string(text)
 	}
-	limitPeerRuntime()
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		return peer.Run(ctx, peer.Config{
 			DataDirectory: f.dataDirectory, Invitation: strings.TrimSpace(f.invitation), Spec: f.spec, Logger: logger,
 		})
 	})
-}
-
-// limitPeerRuntime keeps the thread count and the heap small, unless the environment configures them.
-func limitPeerRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(peerMaxProcs, runtime.GOMAXPROCS(0)))
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(peerGCPercent)
-	}
 }
 
 var clockOffsetPattern = regexp.MustCompile(`^([+-]?\d{1,2}):([0-5]\d)$`)
