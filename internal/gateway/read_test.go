@@ -112,7 +112,8 @@ func TestCachedReadMakesNoCall(t *testing.T) {
 func TestDisabledCacheAsksCatalogAndHolders(t *testing.T) {
 	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addFile(1, 100, 1)
-		if expectRead(t, g, file, nil) || expectRead(t, g, file, nil) || c.lookupCount.Load() != 2 || c.countReads() != 2 {
+		isFirstCached := expectRead(t, g, file, nil)
+		if isFirstCached || expectRead(t, g, file, nil) || c.lookupCount.Load() != 2 || c.countReads() != 2 {
 			t.Errorf("two reads made %d lookups and %d fetches", c.lookupCount.Load(), c.countReads())
 		}
 	})

@@ -59,7 +59,8 @@ const (
 type tier uint8
 
 const (
-	tierOnline tier = iota
+	// The zero value is a holder that is online and on record as having the file.
+	_ tier = iota
 	// tierUncertain has unknown presence, or is not on record as having the file.
 	tierUncertain
 	// tierSuspect is silent, failed recently, or had a damaged copy of the file.

@@ -11,7 +11,7 @@ func TestClassifyExcludesUnknownTime(t *testing.T) {
 	index := population.AddPeer(PeerSpec{})
 	const origin = 57 * 365 * day
 	for _, step := range []struct {
-		seconds  time.Duration
+		seconds  int
 		presence Presence
 		expected State
 	}{
@@ -26,7 +26,7 @@ func TestClassifyExcludesUnknownTime(t *testing.T) {
 		{1006, Online, StateOnline},
 		{1007, Offline, StateDeparted},
 	} {
-		population.Observe(index, step.presence, origin+step.seconds*time.Second)
+		population.Observe(index, step.presence, origin+time.Duration(step.seconds)*time.Second)
 		if actual := population.Classify(index); actual != step.expected {
 			t.Fatalf("second %d: state is %d; expected %d", step.seconds, actual, step.expected)
 		}

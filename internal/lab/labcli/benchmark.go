@@ -43,7 +43,7 @@ func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Co
 		if err := printReport(command, report); err != nil {
 			return err
 		}
-		return report.Violations.Err()
+		return report.Err()
 	}
 	return command
 }

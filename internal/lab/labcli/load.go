@@ -93,7 +93,7 @@ func runLoad(command *cobra.Command, options load.Options, runsAudit bool) error
 	if err := printReport(command, &result); err != nil {
 		return err
 	}
-	if err := result.Violations.Err(); err != nil {
+	if err := result.Err(); err != nil {
 		return err
 	}
 	return ctx.Err()

@@ -74,7 +74,7 @@ func TestRunDetectsViolations(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			_, report := runLoad(t, newTestOptions((&mockGateway{serveRead: test.serveRead}).startServer(t)))
-			if report.CountByKind[test.expectedKind] != report.ReadCount || report.MissRate != 1 || report.Violations.Err() == nil {
+			if report.CountByKind[test.expectedKind] != report.ReadCount || report.MissRate != 1 || report.Err() == nil {
 				t.Errorf("%d reads gave violations %v and misses %v", report.ReadCount, report.CountByKind, report.MissCauses)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -74,7 +75,7 @@ func Generate(options GenerateOptions) *Trace {
 		g.zones = append(g.zones, zone)
 	}
 	// joinHours is a queue. Each member that leaves before the end appends its replacement.
-	joinHours := make([]float64, max(options.PeerCount, 0))
+	joinHours := slices.Repeat([]float64{0}, max(options.PeerCount, 0))
 	for index := 0; index < len(joinHours); index++ {
 		membership := interval{joinHours[index], joinHours[index] + meanMembershipHours*g.random.ExpFloat64()}
 		if membership.end < g.endHour {

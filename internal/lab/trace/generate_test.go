@@ -36,9 +36,9 @@ func TestGenerateMatchesCalibration(t *testing.T) {
 }
 
 // countMorningPresence returns the total online count at 11:00 on the given day of each of the first eight weeks.
-func countMorningPresence(trace *Trace, dayOfWeek time.Duration) (count float64) {
-	for week := range time.Duration(8) {
-		now := (7*week+dayOfWeek)*day + 11*time.Hour
+func countMorningPresence(trace *Trace, dayOfWeek int) (count float64) {
+	for week := range 8 {
+		now := time.Duration(7*week+dayOfWeek)*day + 11*time.Hour
 		for _, peer := range trace.Peers {
 			for _, session := range peer.Sessions {
 				if session.Start <= now && now < session.End {

@@ -102,7 +102,7 @@ func (t *Trace) computeDailyCycle(result *Statistics) {
 	end := t.Duration.Truncate(day)
 	for index := range t.Peers {
 		for _, session := range t.Peers[index].Sessions {
-			for hour := (session.Start + time.Hour - 1) / time.Hour; hour*time.Hour < min(session.End, end); hour++ {
+			for hour := int((session.Start + time.Hour - 1) / time.Hour); time.Duration(hour)*time.Hour < min(session.End, end); hour++ {
 				onlineCounts[hour%hoursPerDay]++
 			}
 		}
