@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -37,7 +36,7 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 		status.PeersKnown = max(status.PeersKnown, shard.PeersKnown)
 		status.MaxCountedCopies = max(status.MaxCountedCopies, shard.MaxCountedCopies)
 		status.FileCount += shard.FileCount
-		status.StoredBytes += getFileBytes(shard)
+		status.StoredBytes += shard.GetFileBytes()
 		status.VolumeCount += shard.VolumeCount
 		status.RepairBytesTotal += shard.RepairBytesTotal
 		status.CompletionBytesTotal += shard.CompletionBytesTotal
@@ -58,16 +57,6 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 		status.MeanCountedCopies = float64(countedCopies) / float64(status.FileCount)
 	}
 	return status
-}
-
-// getFileBytes returns the plaintext size of a shard's files. Where the shard reports only their encrypted size, it
-// subtracts the fewest authentication tags that they can have, which overestimates by at most one tag per file.
-func getFileBytes(shard *wire.ShardStatus) int64 {
-	if shard.FileBytes != nil {
-		return shard.GetFileBytes()
-	}
-	chunkCount := max(shard.FileCount, (shard.SealedBytes+crypt.SealedChunkSize-1)/crypt.SealedChunkSize)
-	return shard.SealedBytes - chunkCount*(crypt.SealedChunkSize-crypt.ChunkSize)
 }
 
 func (h *Handler) serveCopies(current exchange) (int, error) {

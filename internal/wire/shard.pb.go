@@ -1252,7 +1252,7 @@ type ShardStatus struct {
 	PeersKnown      int64 `protobuf:"varint,13,opt,name=peers_known,json=peersKnown,proto3" json:"peers_known,omitempty"`
 	// Churn groups that have an online peer which accepts copies.
 	ChurnGroupsOnline int64 `protobuf:"varint,14,opt,name=churn_groups_online,json=churnGroupsOnline,proto3" json:"churn_groups_online,omitempty"`
-	// Sum of the files' plaintext sizes, each counted once. When it is absent, gateways estimate it from sealed_bytes.
+	// Sum of the files' plaintext sizes, each counted once.
 	FileBytes     *int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3,oneof" json:"file_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
