@@ -21,8 +21,9 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const (
-	// shortHeartbeat is for tests that wait for heartbeats; the others use longHeartbeat.
-	shortHeartbeat = 200 * time.Millisecond
+	// shortHeartbeat is for tests that wait for heartbeats; the others use longHeartbeat. Mock peers do not
+	// redial, so it must exceed the scheduling delays of a loaded machine.
+	shortHeartbeat = 500 * time.Millisecond
 	longHeartbeat  = time.Minute
 )
 
@@ -60,8 +61,12 @@ func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duratio
 		c.gateways = append(c.gateways, g)
 		c.directory.GatewayAddresses = append(c.directory.GatewayAddresses, g.proxy.GetAddress())
 	}
+	// All listen before any dials, because a pool fails calls for up to 250 ms after a refused dial.
 	for _, g := range c.gateways {
-		c.startGateway(g)
+		c.serveGateway(g)
+	}
+	for _, g := range c.gateways {
+		g.SetDirectory(c.directory)
 	}
 	c.view = presence.NewView(c.pool, nil)
 	t.Cleanup(c.view.Close)
@@ -70,6 +75,11 @@ func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duratio
 }
 
 func (c *testCluster) startGateway(g *testGateway) {
+	c.serveGateway(g)
+	g.SetDirectory(c.directory)
+}
+
+func (c *testCluster) serveGateway(g *testGateway) {
 	g.Hub = New(Config{
 		Authority:        c.authority,
 		Pool:             livenesstest.NewPool(c.t, c.authority),
@@ -77,7 +87,6 @@ func (c *testCluster) startGateway(g *testGateway) {
 		Logger:           slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts
-	g.SetDirectory(c.directory)
 	g.stop = g.proxy.Serve(c.t, g.Serve)
 }
 
@@ -100,6 +109,9 @@ func (c *testCluster) waitForState(p *mockPeer, expected presence.State) {
 		return state == expected
 	})
 }
+
+// listOtherPeer makes g list a peer, because every peer is Unknown while none is online.
+func (g *testGateway) listOtherPeer() { g.log.append(&wire.PeerPresence{PeerId: 1, Online: true}) }
 
 // newPeerProxy returns a separate path to g, so that peers can be paused while servers are not.
 func (c *testCluster) newPeerProxy(g *testGateway) *livenesstest.Proxy {

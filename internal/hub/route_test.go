@@ -89,3 +89,22 @@ func TestRouteFallsBackWhenLocalConnectionBreaks(t *testing.T) {
 	c.waitForState(p, presence.Online)
 	p.expectRead(c.gateways[0].Route(p.id))
 }
+
+func TestRouteTriesRestartedHomeGatewayBeforeItIsProbed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, longHeartbeat)
+	p := c.newPeer("alice")
+	g := c.rankGateways(p)[0]
+	p.connect(g.proxy)
+	c.waitForState(p, presence.Online)
+	g.stop()
+	c.waitForState(p, presence.Unknown)
+	time.Sleep(200 * time.Millisecond) // Lets a probe fail.
+	c.startGateway(g)
+	p.connect(g.proxy)
+	waitUntil(t, "the pool has redialed", func() bool {
+		_, err := wire.Probe.Call(c.ctx, c.pool.Get(g.proxy.GetAddress()), &wire.Empty{})
+		return err == nil
+	})
+	p.expectRead(c.view.Route(p.id))
+}

@@ -35,6 +35,8 @@ type session struct {
 	presence atomic.Pointer[wire.PeerPresence]
 	// isOverdue is true while the peer has missed a heartbeat but is not yet offline.
 	isOverdue atomic.Bool
+	// pingTickCount is 0 between pings. During one, it is 1 plus the number of supervisor ticks since it was sent.
+	pingTickCount atomic.Int32
 }
 
 func newSession(
@@ -131,7 +133,9 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 			request.GatewayAddresses = current.gatewayAddresses
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))
+		s.pingTickCount.Store(1)
 		health, err := wire.Ping.Call(pingCtx, s.conn, request)
+		s.pingTickCount.Store(0)
 		hasTimedOut := pingCtx.Err() != nil
 		cancel()
 		if err == nil {

@@ -9,6 +9,8 @@ const (
 	ticksPerInterval = 4
 	// silenceIntervals is the number of heartbeat intervals without a received byte after which a peer is offline.
 	silenceIntervals = 3
+	// minPingTicks is the number of ticks that a peer has to answer a ping, however late an overloaded gateway sent it.
+	minPingTicks = ticksPerInterval * 3 / 2
 	// minIsolatedSessions is the number of peers that must all be overdue for the gateway to suspect its own network.
 	minIsolatedSessions = 8
 	// An incarnation stays unsettled while its session count grows by more than 1/growthDivisor, and by more than
@@ -97,7 +99,11 @@ func (h *Hub) checkSessions() (silent []*session) {
 		} else {
 			activeCount++
 		}
-		if idleTime >= silenceIntervals*interval {
+		pingTickCount := s.pingTickCount.Load()
+		if pingTickCount > 0 {
+			s.pingTickCount.CompareAndSwap(pingTickCount, pingTickCount+1)
+		}
+		if idleTime >= silenceIntervals*interval && pingTickCount > minPingTicks {
 			silent = append(silent, s)
 		}
 	}

@@ -29,6 +29,7 @@ type Monitor struct {
 	activeCallCount atomic.Int64
 	responseCount   atomic.Uint64
 	hasFailed       atomic.Bool
+	isProbeLate     atomic.Bool
 	period          atomic.Pointer[responsivePeriod]
 	wake            chan struct{}
 	cancel          context.CancelFunc
@@ -72,6 +73,10 @@ func (m *Monitor) ReportFailure() {
 
 // IsResponsive returns false from a late or failed probe until the next answered one.
 func (m *Monitor) IsResponsive() bool { return m.period.Load().ctx.Err() == nil }
+
+// IsProbeLate returns whether a late probe is still waiting, so that a call would probably block. Calls to an
+// unresponsive server fail promptly otherwise.
+func (m *Monitor) IsProbeLate() bool { return m.isProbeLate.Load() }
 
 // AfterStall runs action in its own goroutine once the server is unresponsive, at once if it already is.
 // The returned function behaves as that of context.AfterFunc.
@@ -166,6 +171,7 @@ func (m *Monitor) probeServer(ctx context.Context, stallTimeout time.Duration) b
 	}()
 	ticker := time.NewTicker(stallTimeout)
 	defer ticker.Stop()
+	defer m.isProbeLate.Store(false)
 	for {
 		responseCount := m.responseCount.Load()
 		select {
@@ -176,6 +182,7 @@ func (m *Monitor) probeServer(ctx context.Context, stallTimeout time.Duration) b
 			return IsResponse(err)
 		case <-ticker.C:
 			if m.responseCount.Load() == responseCount {
+				m.isProbeLate.Store(true)
 				m.period.Load().end()
 			}
 		}

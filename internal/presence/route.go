@@ -12,7 +12,7 @@ import (
 //
 //  1. the responsive gateways that list the peer;
 //  2. its responsive home gateways, because presence lags;
-//  3. the unresponsive gateways that list it, and its unresponsive home gateways if no gateway has responded.
+//  3. the unresponsive ones of both kinds, except a home gateway that would block after another has responded.
 //
 // In steps 1 and 2 a call moves on as soon as its gateway becomes unresponsive, so it may reach the peer twice.
 func (v *View) Route(peerID uint64) link.Caller { return route{view: v, peerID: peerID} }
@@ -59,7 +59,7 @@ func (v *View) CallPeer(ctx context.Context, peerID uint64, request link.Request
 		lastError = err
 	}
 	for _, candidate := range deferred {
-		if hasResponse && !slices.Contains(candidates[:linkedCount], candidate) {
+		if hasResponse && candidate.monitor.IsProbeLate() && !slices.Contains(candidates[:linkedCount], candidate) {
 			continue
 		}
 		response, err := candidate.monitor.Call(ctx, request)
