@@ -55,7 +55,12 @@ a goal of 30,000. Latency stays within a few syncs, so throughput follows the nu
 design was built, and the gains of packing and of asynchronous writes were not measured separately.
 
 Asynchronous writes have a cost: a leader with a stalled disk still sends heartbeats and is never deposed. It now
-transfers the leadership when one write takes 2 s.
+transfers the leadership when one write takes 2 s and the others have committed without it. The first version lacked the
+second condition. In a race build on an overloaded machine, every replica took many seconds to write a 12 MiB command, and
+that test timed out: with equally slow disks, a transfer completes just as the write would have committed, and aborts it.
+That was a real defect, but not the timeout's only cause: the test failed again at a load average of 180, with repeated
+elections. The command takes 0.5 s and causes no election in a normal build, and 6 to 10 s in a race build. Its test now
+runs alone, and requires that every replica applies the command instead of requiring an uninterrupted proposal.
 
 Snapshots ran at 773,000 records/s for 2 million records, including the membership change. Extrapolated, not measured,
 200 million records take over 4 minutes, which is why a leader retains its log for a member that is being rebuilt.

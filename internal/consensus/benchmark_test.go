@@ -10,20 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// startDiskCluster is startTestCluster on the real filesystem.
-func startDiskCluster(b *testing.B, nodeCount, voterCount int) *testCluster {
-	c := newTestCluster(b, nodeCount)
-	for _, node := range c.nodes {
-		node.filesystem, node.directory = vfs.Default, b.TempDir()
-	}
-	b.Cleanup(func() { stopNodes(c.nodes...) })
-	c.bootstrap(voterCount)
-	return c
-}
 
 // proposeRandomCommands commits commandCount random 100-byte commands and returns their sorted latencies.
 func proposeRandomCommands(b *testing.B, group *Group, clientCount, commandCount int) []time.Duration {

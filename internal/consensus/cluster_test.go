@@ -128,6 +128,17 @@ func startTestCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 	return c
 }
 
+// startDiskCluster is startTestCluster on the real filesystem.
+func startDiskCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
+	c := newTestCluster(t, nodeCount)
+	for _, node := range c.nodes {
+		node.filesystem, node.directory = vfs.Default, t.TempDir()
+	}
+	t.Cleanup(func() { stopNodes(c.nodes...) })
+	c.bootstrap(voterCount)
+	return c
+}
+
 func (c *testCluster) bootstrap(voterCount int) {
 	startNodes(c.nodes...)
 	for _, node := range c.nodes[:voterCount] {

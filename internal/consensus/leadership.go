@@ -99,7 +99,8 @@ func (r *replica) submitRequests() {
 		}
 	}
 	// A proposal could not be synced before the running write ends, so waiting for that batches at little cost.
-	if r.writer.running == nil && r.node.BasicStatus().LeadTransferee == raft.None {
+	// During a stall, proposals show whether the followers can commit without this replica.
+	if (r.writer.running == nil || r.writer.isStalled()) && r.node.BasicStatus().LeadTransferee == raft.None {
 		r.proposeCommands(r.takeRequests(&r.queuedProposals))
 	}
 }

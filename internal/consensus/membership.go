@@ -155,7 +155,8 @@ func (r *replica) reconcileMembership() {
 		return
 	}
 	var step membershipStep
-	if intended := r.intendedMembership.Load(); r.writer.isStalled() {
+	// A transfer helps only if the others commit without this disk. If all disks are slow, it would abort every write.
+	if intended := r.intendedMembership.Load(); r.writer.isStalled() && history[0] > r.log.applied.index {
 		step = planLeadershipTransfer(r.log.membership.Voters, r.address, r.findHealthyMembers())
 	} else if intended != nil && len(r.log.pendingMemberships) == 0 {
 		step = planMembershipStep(r.log.membership, intended, r.address, r.findHealthyMembers())

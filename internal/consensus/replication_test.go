@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,7 @@ func TestReplication(t *testing.T) {
 		"IsolatedLeader":           testIsolatedLeader,
 		"PausedFollower":           testPausedFollower,
 		"StalledLeaderDisk":        testStalledLeaderDisk,
+		"AllDisksStalled":          testAllDisksStalled,
 		"SnapshotUnderLoad":        testSnapshotUnderLoad,
 		"SnapshotReplacesOldState": testSnapshotReplacesOldState,
 		"PowerLossDuringSnapshot":  testPowerLossDuringSnapshot,
@@ -62,6 +65,20 @@ func testBootstrap(t *testing.T) {
 	}
 }
 
+// TestLargestCommand runs alone: in a race build its copies take seconds, which can cause elections on a loaded machine.
+// A proposal that an election interrupts may still commit, so the test requires replication rather than a result.
+func TestLargestCommand(t *testing.T) {
+	c := startDiskCluster(t, 3, 3)
+	command := bytes.Repeat([]byte{'x'}, MaxCommandBytes)
+	waitUntil(t, "the largest command is applied", func() bool {
+		if _, err := c.waitForLeader().getGroup().Propose(t.Context(), command); err != nil {
+			requireCode(t, err, link.CodeNotLeader)
+		}
+		c.verifyReplicas(c.nodes...)
+		return slices.Contains(c.nodes[0].listStateKeys(), string(makeRecordKey(command)))
+	})
+}
+
 func testRequestErrors(t *testing.T) {
 	c := startTestCluster(t, 3, 3)
 	waitUntil(t, "a follower redirects to the leader", func() bool {
@@ -79,7 +96,6 @@ func testRequestErrors(t *testing.T) {
 	if _, err = group.Propose(cancelledCtx, []byte("fail")); err == nil {
 		t.Fatal("Propose with a cancelled context returned nil")
 	}
-	waitUntil(t, "the largest command is acknowledged", func() bool { return c.proposeCommand(MaxCommandBytes) })
 	c.verifyReplicas(c.nodes...)
 
 	stopNodes(c.nodes...)
@@ -162,17 +178,48 @@ func testPausedFollower(t *testing.T) {
 	c.verifyReplicas(c.nodes...)
 }
 
+// gateSyncs makes the node's syncs block while gate is locked.
+func (n *testNode) gateSyncs(gate *sync.RWMutex) {
+	n.filesystem = errorfs.Wrap(n.filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+		return nil
+	}))
+}
+
+func testAllDisksStalled(t *testing.T) {
+	c := newTestCluster(t, 3)
+	var diskGate sync.RWMutex
+	for _, node := range c.nodes {
+		node.gateSyncs(&diskGate)
+	}
+	c.bootstrap(3)
+	group := c.waitForLeader().getGroup()
+	func() {
+		diskGate.Lock()
+		defer diskGate.Unlock()
+		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout+3*heartbeatTicks*tickInterval)
+		defer cancel()
+		if _, err := group.Propose(ctx, []byte("unacknowledged")); err == nil {
+			t.Fatal("a command was acknowledged without a sync")
+		}
+		requireNoError(t, group.callInLoop(t.Context(), func(r *replica) error {
+			if r.node.BasicStatus().LeadTransferee != 0 {
+				t.Error("the leader is transferring the leadership to a member that is as slow")
+			}
+			return nil
+		}))
+	}()
+	c.verifyReplicas(c.nodes...)
+}
+
 func testStalledLeaderDisk(t *testing.T) {
 	c := newTestCluster(t, 3)
 	stalled := c.nodes[0]
 	var diskGate sync.RWMutex
-	stalled.filesystem = errorfs.Wrap(stalled.filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData {
-			diskGate.RLock()
-			defer diskGate.RUnlock()
-		}
-		return nil
-	}))
+	stalled.gateSyncs(&diskGate)
 	c.bootstrap(3)
 	c.changeMembers(c.nodes, nil)
 	func() {
