@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -200,7 +202,10 @@ func (c *testCluster) listDiskCopies(file testFile) (names []string) {
 	c.t.Helper()
 	for _, name := range c.listNodes(localcluster.RolePeer) {
 		copies, err := peer.Inspect(c.getDataDirectory(name))
-		c.require(err)
+		// A wiped peer has no directory until it has started.
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.require(err)
+		}
 		for _, status := range copies {
 			if fmt.Sprint(status.FileID) == file.fileID && status.Intact {
 				names = append(names, name)
