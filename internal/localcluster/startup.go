@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -41,10 +42,29 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.startPeers(ctx); err != nil {
 		return err
 	}
-	if err := ctx.Err(); err != nil {
-		return err
+	for _, url := range c.listGatewayURLs() {
+		if err := c.waitUntil(ctx, "the gateways are ready", func(ctx context.Context) error { return checkHealth(ctx, url) }); err != nil {
+			return err
+		}
 	}
 	return c.WriteManifest()
+}
+
+func checkHealth(ctx context.Context, gatewayURL string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gatewayURL+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	return nil
 }
 
 func (c *Cluster) startCoordinators(ctx context.Context) error {
