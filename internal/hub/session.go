@@ -178,6 +178,6 @@ func hasSignificantChange(previous *wire.PeerPresence, health *wire.PeerHealth) 
 	published := previous.Health
 	usedBytesChange := max(health.UsedBytes-published.UsedBytes, published.UsedBytes-health.UsedBytes)
 	return health.Serving != published.Serving || health.Accepting != published.Accepting ||
-		health.InventoryVersion != published.InventoryVersion ||
+		health.InventoryVersion != published.InventoryVersion || health.Releasing != published.Releasing ||
 		usedBytesChange >= max(previous.Spec.QuotaBytes/usedBytesSteps, minUsedBytesStep)
 }

@@ -83,7 +83,8 @@ func formatPrefix(address net.Addr) string {
 func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
 	return &wire.PeerHealth{
 		Serving:          health.GetServing(),
-		Accepting:        health.GetAccepting(),
+		Accepting:        health.GetAccepting() && !health.GetReleasing(),
+		Releasing:        health.GetReleasing(),
 		UsedBytes:        min(max(health.GetUsedBytes(), 0), maxDeclaredBytes),
 		InventoryVersion: health.GetInventoryVersion(),
 	}

@@ -46,7 +46,8 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 }
 
 func (s *Store) isQuotaTight() bool {
-	return s.quotaBytes > 0 && s.quotaBytes-s.usedBytes.Load() < min(s.quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
+	quotaBytes := s.quotaBytes.Load()
+	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
 }
 
 // reserveBytes adds size to usedBytes, or fails with CodeFull.
@@ -54,9 +55,9 @@ func (s *Store) reserveBytes(size int64) error {
 	if freeBytes, err := s.fileSystem.GetFreeBytes(s.directory); err == nil && freeBytes < size+minFreeBytes {
 		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
 	}
-	if usedBytes := s.usedBytes.Add(size); s.quotaBytes > 0 && usedBytes > s.quotaBytes {
+	if usedBytes, quotaBytes := s.usedBytes.Add(size), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes > quotaBytes {
 		s.usedBytes.Add(-size)
-		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes-size, s.quotaBytes)
+		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes-size, quotaBytes)
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ type Options struct {
 // Store is the set of packs in one data directory. Only one Store may use a directory at a time.
 type Store struct {
 	directory  string
-	quotaBytes int64
+	quotaBytes atomic.Int64
 	fileSystem *monitor
 	handles    handleCache
 	logger     *slog.Logger
@@ -76,7 +76,6 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		directory:         directory,
-		quotaBytes:        options.QuotaBytes,
 		fileSystem:        newMonitor(options.FileSystem),
 		logger:            cmp.Or(options.Logger, slog.Default()),
 		packs:             map[uint64]*pack{},
@@ -85,6 +84,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		probeWakeup:       make(chan struct{}, 1),
 	}
+	s.SetQuota(options.QuotaBytes)
 	s.handles.fileSystem = s.fileSystem
 	if err := s.loadPacks(); err != nil {
 		s.closeFiles()

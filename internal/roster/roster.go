@@ -33,6 +33,8 @@ type Peer struct {
 	State policy.State
 	// Accepting reports that the peer has room for new volumes.
 	Accepting bool
+	// Releasing reports that the peer asks for volumes to be taken off it.
+	Releasing bool
 	// BootID and InventoryVersion change when the contents of the peer's disk may have.
 	BootID, InventoryVersion uint64
 }
@@ -252,7 +254,7 @@ func (r *Roster) refresh(peerID uint64) {
 	case presence.Online:
 		observed = policy.Online
 		peer.Accepting, peer.BootID = report.GetHealth().GetAccepting(), report.GetBootId()
-		peer.InventoryVersion = report.GetHealth().GetInventoryVersion()
+		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)
 	case presence.Offline:
 		observed = policy.Offline

@@ -376,8 +376,10 @@ type PeerHealth struct {
 	UsedBytes int64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// Increases when the peer finds that it lost a copy, so that shard leaders take a new inventory.
 	InventoryVersion uint64 `protobuf:"varint,4,opt,name=inventory_version,json=inventoryVersion,proto3" json:"inventory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True while the peer leaves or exceeds its quota. Shard leaders then call PollReleases.
+	Releasing     bool `protobuf:"varint,10,opt,name=releasing,proto3" json:"releasing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHealth) Reset() {
@@ -436,6 +438,13 @@ func (x *PeerHealth) GetInventoryVersion() uint64 {
 		return x.InventoryVersion
 	}
 	return 0
+}
+
+func (x *PeerHealth) GetReleasing() bool {
+	if x != nil {
+		return x.Releasing
+	}
+	return false
 }
 
 type PingRequest struct {
@@ -1351,14 +1360,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
-	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\x90\x01\n" +
+	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\xae\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1c\n" +
 	"\taccepting\x18\x02 \x01(\bR\taccepting\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12+\n" +
-	"\x11inventory_version\x18\x04 \x01(\x04R\x10inventoryVersion\"n\n" +
+	"\x11inventory_version\x18\x04 \x01(\x04R\x10inventoryVersion\x12\x1c\n" +
+	"\treleasing\x18\n" +
+	" \x01(\bR\treleasing\"n\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\"e\n" +

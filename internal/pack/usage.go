@@ -1,0 +1,89 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// VolumeUsage is what one volume occupies.
+type VolumeUsage struct {
+	VolumeID uint64
+	// FileCount is the number of intact copies, and ExtentBytes the space of all copies, damaged ones included.
+	FileCount, ExtentBytes int64
+	// PackBytes is the volume's share of the quota, which includes the index and garbage.
+	PackBytes int64
+	// IsUnavailable is set while the pack cannot be read, so that its content is unknown.
+	IsUnavailable bool
+}
+
+// ListUsage returns the usage of each volume in order of ID, without touching the disk. It also works after Close.
+func (s *Store) ListUsage() (volumes []VolumeUsage) {
+	for _, p := range s.listPacks() {
+		p.mu.Lock()
+		usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.failure != nil}
+		for i := range p.entries {
+			if hasExtent(p.entries[i]) {
+				usage.ExtentBytes += p.entries[i].getExtentSize()
+			}
+			if p.entries[i].kind == kindCopy {
+				usage.FileCount++
+			}
+		}
+		p.mu.Unlock()
+		volumes = append(volumes, usage)
+	}
+	return volumes
+}
+
+// SetQuota replaces Options.QuotaBytes. A quota below the current use refuses appends and removes nothing.
+func (s *Store) SetQuota(quotaBytes int64) { s.quotaBytes.Store(quotaBytes) }
+
+// isStoreFile reports whether a store creates files with this name in its pack directory.
+func isStoreFile(name string) bool {
+	volumeText, _, _ := strings.Cut(name, ".")
+	volumeText, _, _ = strings.Cut(volumeText, "-")
+	_, hasVolumeID := parsePackName(volumeText + packSuffix)
+	extension := filepath.Ext(name)
+	return name == probeFileName || name == reserveFileName ||
+		hasVolumeID && (extension == packSuffix || extension == stagedSuffix || extension == temporarySuffix)
+}
+
+// CheckUnused returns an error if the pack directory of dataDirectory has a file that no store created.
+func CheckUnused(dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, packDirectoryName)
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if !isStoreFile(entry.Name()) {
+			return fmt.Errorf("%s was not created by a peer", filepath.Join(directory, entry.Name()))
+		}
+	}
+	return err
+}
+
+// Destroy deletes the files of a closed store, and its pack directory unless that has other files.
+func Destroy(dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, packDirectoryName)
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	hasOtherFiles := false
+	for _, entry := range entries {
+		if isStoreFile(entry.Name()) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		} else {
+			hasOtherFiles = true
+		}
+	}
+	if err != nil || hasOtherFiles {
+		return err
+	}
+	return os.Remove(directory)
+}
