@@ -20,6 +20,7 @@ const (
 	databaseSuffix  = ""
 	tombstoneSuffix = ".removed"  // formatVersion, then the encoded Membership that excludes this host
 	stagingSuffix   = ".snapshot" // tables of an incoming snapshot; deleted at start
+	importSuffix    = ".import"   // tables of a restore; deleted at start
 	temporarySuffix = ".tmp"      // a tombstone being written or a database being deleted; deleted at start
 )
 
@@ -54,7 +55,7 @@ func (h *Host) scanDirectory() ([]uint32, error) {
 			groupIDs = append(groupIDs, groupID)
 		case tombstoneSuffix:
 			h.tombstones[groupID], err = h.readTombstone(groupID)
-		case stagingSuffix, temporarySuffix:
+		case stagingSuffix, importSuffix, temporarySuffix:
 			err = filesystem.RemoveAll(h.getPath(groupID, suffix))
 		}
 		if err != nil {

@@ -58,6 +58,7 @@ type Group struct {
 
 	intendedMembership atomic.Pointer[consensuspb.Membership]
 	receiver           snapshotReceiver
+	exports            exportTable
 
 	// databaseMutex is held exclusively to install a snapshot and to close db.
 	databaseMutex sync.RWMutex

@@ -3,7 +3,7 @@
 // Invariants:
 //   - A proposal's result is delivered only after a quorum has synced the command and the state machine has published it.
 //   - No disk is trusted at start. A replica surveys the other members before it votes or acknowledges (see survey.go).
-//   - Only Bootstrap creates a group. Every other replica starts empty and is filled by a snapshot.
+//   - Only Bootstrap and BootstrapFromImport create a group. Every other replica starts empty and is filled by a snapshot.
 //
 // Each replica has three goroutines: the Raft loop, which owns all Raft state, a log writer and an applier.
 // Exported methods are safe for concurrent use.
@@ -81,6 +81,10 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 	isCreating     atomic.Bool
 
+	// importMutex guards imports. It is taken before lifecycleMutex.
+	importMutex sync.Mutex
+	imports     map[uint32]*stagedImport
+
 	mutex      sync.RWMutex
 	groups     map[uint32]*Group
 	tombstones map[uint32]*consensuspb.Membership
@@ -104,6 +108,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		config:     config,
 		cache:      pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 		groups:     map[uint32]*Group{},
+		imports:    map[uint32]*stagedImport{},
 		tombstones: map[uint32]*consensuspb.Membership{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -149,19 +154,7 @@ func (h *Host) openGroups() error {
 // Bootstrap creates this host's replica of a new group. Every member must be given the same arguments, and seed must
 // write the same keys on each. If the replica exists, Bootstrap does not call seed and returns once the replica has state.
 func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*pebble.Batch) error) error {
-	membership := &consensuspb.Membership{Index: seedEntry.index, Voters: voters, Learners: learners}
-	if err := validateMembership(membership); err != nil {
-		return link.Errorf(link.CodeInvalid, "group %d: %v", groupID, err)
-	}
-	if !isMember(membership, h.config.Address) {
-		return link.Errorf(link.CodeInvalid, "group %d: address %s is not in voters %v or learners %v", groupID, h.config.Address, voters, learners)
-	}
-	group, err := h.createGroup(groupID, func(db *pebble.DB) error {
-		if tombstone := h.getTombstone(groupID); tombstone != nil {
-			return link.Errorf(link.CodeConflict, "group %d already exists, with voters %v", groupID, tombstone.Voters)
-		}
-		return writeSeed(db, membership, seed)
-	})
+	group, err := h.seedGroup(groupID, voters, learners, nil, seed)
 	if err != nil {
 		return err
 	}
@@ -171,6 +164,28 @@ func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*p
 		}
 	}
 	return nil
+}
+
+// seedGroup returns the group's replica. If there is none, it creates one from ingest, which may be nil, and then seed.
+func (h *Host) seedGroup(groupID uint32, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error) (*Group, error) {
+	membership := &consensuspb.Membership{Index: seedEntry.index, Voters: voters, Learners: learners}
+	if err := validateMembership(membership); err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "group %d: %v", groupID, err)
+	}
+	if !isMember(membership, h.config.Address) {
+		return nil, link.Errorf(link.CodeInvalid, "group %d: address %s is not in voters %v or learners %v", groupID, h.config.Address, voters, learners)
+	}
+	return h.createGroup(groupID, func(db *pebble.DB) error {
+		if tombstone := h.getTombstone(groupID); tombstone != nil {
+			return link.Errorf(link.CodeConflict, "group %d already exists, with voters %v", groupID, tombstone.Voters)
+		}
+		if ingest != nil {
+			if err := ingest(db); err != nil {
+				return err
+			}
+		}
+		return writeSeed(db, membership, seed)
+	})
 }
 
 // createGroup returns the group's replica. If there is none, it creates one and calls initialize, which may be nil.

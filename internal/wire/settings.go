@@ -83,22 +83,3 @@ func NewDirectory(coordinatorAddresses []string, settings *Settings, credential 
 	}
 	return directory, nil
 }
-
-// AssignGroups spreads every group's voters over the coordinators. Each coordinator that is not a voter of the root
-// group is its learner, so that all have the directory and the uptime history.
-func (d *Directory) AssignGroups() error {
-	addresses, replicaCount := d.CoordinatorAddresses, int(d.Settings.ReplicaCount)
-	if len(addresses) < replicaCount {
-		return fmt.Errorf("%d replicas need as many coordinators, but there would be %d", replicaCount, len(addresses))
-	}
-	d.Groups = make([]*GroupMembers, 1+d.Settings.ShardCount)
-	for groupID := range d.Groups {
-		start := groupID % len(addresses)
-		rotated := slices.Concat(addresses[start:], addresses[:start])
-		d.Groups[groupID] = &GroupMembers{Voters: rotated[:replicaCount:replicaCount]}
-		if groupID == RootGroup {
-			d.Groups[groupID].Learners = rotated[replicaCount:]
-		}
-	}
-	return nil
-}
