@@ -38,12 +38,17 @@ const (
 	taskInventory
 	taskAudit
 	taskAbort
+	taskRelease
+	taskReleasePoll
 	taskKindCount
 )
 
 var (
-	taskLimits = [taskKindCount]int{taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskAbort: 1}
-	taskNames  = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "abort"}
+	taskLimits = [taskKindCount]int{
+		taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskAbort: 1,
+		taskRelease: 16, taskReleasePoll: 64,
+	}
+	taskNames = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "abort", "release", "release poll"}
 )
 
 // taskSlot lets one task run at a time, and delays the next one after failures.
@@ -104,6 +109,7 @@ type maintenance struct {
 	dirty, working map[*volumeState]struct{}
 	inventoryQueue map[*peerState]struct{}
 	auditQueue     map[holderKey]struct{}
+	releases       releaseTable
 	totals         totals
 }
 
@@ -113,7 +119,7 @@ func newMaintenance(leader *Leader) *maintenance {
 		suspects: changeset.New[holderKey, wire.CopyReport_Kind](), events: make(chan func()), stopped: make(chan struct{}),
 		volumes: map[uint64]*volumeState{}, peers: map[uint64]*peerState{},
 		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{},
-		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{},
+		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{}, releases: releaseTable{},
 	}
 	volumes, stopVolumes := m.Shard.WatchVolumes(func(volume *catalog.Volume) { m.volumeChanges.Put(volume.ID, volume) })
 	peerChanges, stopPeers := m.Roster.Subscribe()
@@ -147,6 +153,7 @@ func (m *maintenance) run(ctx context.Context) {
 			m.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
 			m.queuePeriodicInventories()
 			m.startAudits(ctx)
+			m.pollReleases(ctx)
 		}
 	}
 }

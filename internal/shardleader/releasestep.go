@@ -1,0 +1,207 @@
+package shardleader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// releaseStep is one task towards a release. finish, which may be nil, runs on the maintenance goroutine.
+type releaseStep struct {
+	run    func(context.Context) error
+	finish func(error)
+	isCopy bool
+}
+
+// verification is the files that one boot of a holder returned intact since startTime.
+type verification struct {
+	files     seqset.Set
+	bootID    uint64
+	startTime time.Time
+}
+
+// redundancy counts the copies and the churn groups of the files that a releasing holder has.
+type redundancy struct {
+	floor         int
+	copies        coverage
+	copiesByGroup map[int32]seqset.Set
+}
+
+func newRedundancy(files seqset.Set, floor int) *redundancy {
+	return &redundancy{floor: floor, copies: coverage{live: files}, copiesByGroup: map[int32]seqset.Set{}}
+}
+
+func (r *redundancy) add(group int32, files seqset.Set) {
+	files = files.Intersect(r.copies.live)
+	r.copies.add(files)
+	r.copiesByGroup[group] = r.copiesByGroup[group].Union(files)
+}
+
+func (r *redundancy) listUnspread() seqset.Set {
+	groups := coverage{live: r.copies.live}
+	for _, files := range r.copiesByGroup {
+		groups.add(files)
+	}
+	return groups.listBelow(wire.AcknowledgementGroups)
+}
+
+func (r *redundancy) isSufficient() bool {
+	return r.copies.listBelow(r.floor).IsEmpty() && r.listUnspread().IsEmpty()
+}
+
+// listUseful returns the files that a copy in a group would bring closer to sufficiency. A file that lacks groups
+// needs another group, so that no slot or read is spent on a copy that leaves the same need.
+func (r *redundancy) listUseful(group int32) seqset.Set {
+	unspread := r.listUnspread()
+	return r.copies.listBelow(r.floor).Subtract(unspread).Union(unspread.Subtract(r.copiesByGroup[group]))
+}
+
+// remainingHolder is an active holder that is not releasing the volume.
+type remainingHolder struct {
+	*catalog.Holder
+	peer  *peerState
+	group int32
+}
+
+// listRemainingHolders returns the holders that are presumed reachable, in random order.
+func (m *maintenance) listRemainingHolders(volume *catalog.Volume) (holders []remainingHolder) {
+	m.Roster.Read(func(table *roster.Table) {
+		for _, index := range rand.Perm(len(volume.Holders)) {
+			holder := &volume.Holders[index]
+			if peer := m.peers[holder.PeerID]; holder.IsWritable() && peer.IsPresumedReachable() && !m.isReleasing(peer, volume.ID) {
+				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
+			}
+		}
+	})
+	return holders
+}
+
+// planReleaseStep returns the drop if the remaining holders are verified, else their verification if they suffice on
+// record, else a copy. The error says why no step is possible now.
+func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
+	volume, floor := state.volume, int(m.Settings.Floor)
+	if !volume.Pending.IsEmpty() {
+		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
+	}
+	// Bytes that failed verification may still be the best that is left of a file.
+	files := volume.ListCopies(leaving).Union(leaving.Corrupt)
+	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
+	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {
+		holder := volume.FindPlacement(placement)
+		return holder == nil || m.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
+	})
+	holders := m.listRemainingHolders(volume)
+	for _, holder := range holders {
+		copies := volume.ListCopies(holder.Holder)
+		expected.add(holder.group, copies.Union(holder.Owed))
+		if holder.peer.IsOnline() {
+			reachable.add(holder.group, copies)
+			verified.add(holder.group, copies.Intersect(progress.verified[holder.Placement].files))
+		}
+	}
+	switch {
+	case verified.isSufficient():
+		return m.planDrop(volume, leaving), nil
+	case reachable.isSufficient():
+		return m.planVerification(volume, holders, verified, progress), nil
+	case expected.isSufficient():
+		return releaseStep{}, fmt.Errorf("other holders of volume %016x are reconnecting or still receiving it", volume.ID)
+	}
+	return m.planCopy(state, holders, expected)
+}
+
+func (m *maintenance) planDrop(volume *catalog.Volume, leaving *catalog.Holder) releaseStep {
+	release := m.releases[leaving.PeerID]
+	return releaseStep{
+		run: func(ctx context.Context) error {
+			if !m.closeIdleVolume(volume) {
+				return fmt.Errorf("an upload may be writing to volume %016x", volume.ID)
+			}
+			// The command carries the volume's version, so two holders cannot each rely on the other.
+			return m.changeHolder(ctx, volume, leaving.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+		},
+		finish: func(error) { release.dropTime = time.Now() },
+	}
+}
+
+// planVerification reads back only as many copies as are needed in addition to the verified ones.
+func (m *maintenance) planVerification(volume *catalog.Volume, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
+	jobs, bootIDs := map[uint32]*copyJob{}, map[uint32]uint64{}
+	// A holder that was passed over while groups were lacking may be needed to reach floor.
+	for _, holder := range slices.Concat(holders, holders) {
+		job := cmp.Or(jobs[holder.Placement], &copyJob{volumeID: volume.ID, sourcePeerIDs: []uint64{holder.PeerID}})
+		files := volume.ListCopies(holder.Holder).Intersect(planned.listUseful(holder.group))
+		if files = files.Subtract(progress.verified[holder.Placement].files).Subtract(job.files); holder.peer.IsOnline() && !files.IsEmpty() {
+			planned.add(holder.group, files)
+			job.files = job.files.Union(files)
+			jobs[holder.Placement], bootIDs[holder.Placement] = job, holder.peer.BootID
+		}
+	}
+	return releaseStep{
+		run: func(ctx context.Context) error {
+			var group errgroup.Group
+			for _, job := range jobs {
+				group.Go(func() error { return m.runCopyJob(ctx, job) })
+			}
+			if err := group.Wait(); err != nil {
+				return fmt.Errorf("verify the other holders: %w", err)
+			}
+			return nil
+		},
+		finish: func(error) {
+			for placement, job := range jobs {
+				result := cmp.Or(progress.verified[placement], verification{bootID: bootIDs[placement], startTime: time.Now()})
+				result.files = result.files.Union(job.copied)
+				progress.verified[placement] = result
+			}
+		},
+	}
+}
+
+// planCopy repairs the files that would lack copies or groups, on a remaining holder if possible and else on a new one.
+func (m *maintenance) planCopy(state *volumeState, holders []remainingHolder, expected *redundancy) (releaseStep, error) {
+	volume, readable := state.volume, state.reachable.listAtLeast(1)
+	job := &copyJob{volumeID: volume.ID}
+	var indexes []policy.PeerIndex
+	for _, holder := range holders {
+		indexes = append(indexes, holder.peer.Index)
+		files := expected.listUseful(holder.group).Intersect(readable).Intersect(holder.Missing).Subtract(holder.Owed)
+		if holder.peer.IsOnline() && holder.peer.Accepting && files.Count() > job.files.Count() {
+			job.files, job.destination = files, *holder.Holder
+		}
+	}
+	if job.files.IsEmpty() {
+		m.plan(func(table *roster.Table) {
+			listFiles := func(index policy.PeerIndex) seqset.Set {
+				return expected.listUseful(table.Population.GetFactors(index).Group).Intersect(readable)
+			}
+			index, isFound := m.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
+				peerID := table.Peers[index].ID
+				hasReleased := m.releases[peerID] != nil && time.Since(m.releases[peerID].dropTime) < releaseRetention
+				return !hasReleased && volume.FindPeer(peerID) == nil && !listFiles(index).IsEmpty()
+			})
+			if isFound {
+				job.files, job.destination = listFiles(index), catalog.Holder{PeerID: table.Peers[index].ID, State: catalog.HolderStaged}
+			}
+		})
+	}
+	if job.files.IsEmpty() {
+		return releaseStep{}, fmt.Errorf("volume %016x needs %d copies in %d churn groups on other peers, and no suitable peer is online",
+			volume.ID, expected.floor, wire.AcknowledgementGroups)
+	}
+	job.sourcePeerIDs = m.listSources(volume, job.files, job.destination.PeerID)
+	return releaseStep{run: func(ctx context.Context) error { return m.repair(ctx, job) }, isCopy: true}, nil
+}
