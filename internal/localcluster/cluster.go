@@ -131,7 +131,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 	}
 	c.authority = identity.NewAuthority(c.clusterFile.Key)
 	c.pool = link.NewPool(c.authority.NewClientTLS())
-	return c.writeInvitations()
+	return c.writeInvitations(c.layout.listGatewayAddresses())
 }
 
 func (c *Cluster) openClusterFile() (err error) {

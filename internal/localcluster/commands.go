@@ -96,8 +96,7 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 
 // writeInvitations gives each peer a personal invitation, so that it keeps its ID after its disk is wiped. The files
 // are not synced: one that a crash left incomplete is replaced by the next run.
-func (c *Cluster) writeInvitations() error {
-	gatewayAddresses := c.layout.listGatewayAddresses()
+func (c *Cluster) writeInvitations(gatewayAddresses []string) error {
 	for _, spec := range c.layout.Peers {
 		path := c.getInvitationPath(spec.Name)
 		if existing, err := os.ReadFile(path); err == nil {

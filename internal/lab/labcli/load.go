@@ -1,13 +1,19 @@
 package labcli
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
@@ -19,12 +25,37 @@ type loadResult struct {
 	*load.Report
 }
 
+// loadPhases selects what the load command does before and after its run.
+type loadPhases struct {
+	populationPath string
+	runsAudit      bool
+}
+
+// prepareFiles loads the population file if there is one, and preloads otherwise.
+func (p loadPhases) prepareFiles(ctx context.Context, generator *load.Generator) (load.PreloadReport, error) {
+	if p.populationPath != "" {
+		if err := generator.LoadPopulation(p.populationPath); !errors.Is(err, fs.ErrNotExist) {
+			return load.PreloadReport{}, err
+		}
+	}
+	report, err := generator.Preload(ctx)
+	if err != nil {
+		return report, err
+	}
+	return report, p.savePopulation(generator)
+}
+
+func (p loadPhases) savePopulation(generator *load.Generator) error {
+	if p.populationPath == "" {
+		return nil
+	}
+	return generator.SavePopulation(p.populationPath)
+}
+
 func newLoadCommand() *cobra.Command {
 	options := load.NewDefaultOptions()
-	var (
-		manifestPath string
-		runsAudit    bool
-	)
+	var manifestPath string
+	var phases loadPhases
 	command := &cobra.Command{
 		Use:   "load --cluster DIR/cluster.json",
 		Short: "Send open-loop reads and uploads to a cluster and check every answer",
@@ -34,17 +65,15 @@ scheduled time. A read misses when it fails or takes longer than 1 s plus 2 s pe
 Exits with status 1 after a violation: wrong or truncated bytes, 404 for an acknowledged file, or a wrong acknowledgement.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			manifest, err := localcluster.LoadManifest(manifestPath)
-			if err != nil {
-				return err
-			}
-			if !command.Flags().Changed("time-scale") {
-				if options.TimeScale, err = replay.LoadTimeScale(filepath.Dir(manifestPath)); err != nil {
+			if manifestPath != "" {
+				if err := applyManifest(command, manifestPath, &options); err != nil {
 					return err
 				}
+			} else {
+				options.Token = os.Getenv("HOLDFAST_TOKEN")
 			}
-			options.Gateways, options.Token, options.Logger = manifest.Gateways, manifest.Token, newProgressLogger(command)
-			return runLoad(command, options, runsAudit)
+			options.Logger = newProgressLogger(command)
+			return runLoad(command, options, phases)
 		},
 	}
 	flags := command.Flags()
@@ -52,10 +81,35 @@ Exits with status 1 after a violation: wrong or truncated bytes, 404 for an ackn
 	addTrafficFlags(flags, &options)
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "real time for which requests are sent, after the preload")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of sizes, arrival times and popularity; content is always fresh")
-	flags.Float64Var(&options.TimeScale, "time-scale", 0, "trace seconds per real second, for the report's hours (default: the replay's, or 1)")
-	flags.BoolVar(&runsAudit, "audit", false, "read every acknowledged file after the run")
-	cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	flags.Float64Var(&options.TimeScale, "time-scale", 1, "trace seconds per real second, for the report's hours; a local replay supplies its own")
+	flags.StringSliceVar(&options.Gateways, "gateway", nil, "gateway URLs, instead of --cluster; the token is $HOLDFAST_TOKEN")
+	addSliceFlags(flags, &options.Slice, &options.StartTime, "files and rates")
+	flags.Float64Var(&options.SizeScale, "size-scale", 1, "factor by which files are smaller than those whose read deadlines apply")
+	flags.DurationVar(&options.HealthInterval, "health-interval", 0, "time between health checks that take failed gateways out of rotation; 0 disables them")
+	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
+	flags.StringVar(&phases.populationPath, "population", "", "file that keeps the uploaded files between runs; when it exists, nothing is preloaded")
+	flags.BoolVar(&phases.runsAudit, "audit", false, "read every acknowledged file after the run")
+	command.MarkFlagsOneRequired("cluster", "gateway")
+	command.MarkFlagsMutuallyExclusive("cluster", "gateway")
 	return command
+}
+
+func applyManifest(command *cobra.Command, path string, options *load.Options) error {
+	manifest, err := localcluster.LoadManifest(path)
+	if err != nil {
+		return err
+	}
+	options.Gateways, options.Token = manifest.Gateways, manifest.Token
+	if !command.Flags().Changed("time-scale") {
+		options.TimeScale, err = replay.LoadTimeScale(filepath.Dir(path))
+	}
+	return err
+}
+
+// addSliceFlags adds the flags of a run on several machines. items names what the slices divide.
+func addSliceFlags(flags *pflag.FlagSet, slice *partition.Slice, startTime *time.Time, items string) {
+	flags.Var(slice, "slice", "this machine's part of the "+items+", such as 0/8")
+	flags.TimeVar(startTime, "start-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which every slice starts (default: at once)")
 }
 
 func addTrafficFlags(flags *pflag.FlagSet, options *load.Options) {
@@ -68,7 +122,7 @@ func addTrafficFlags(flags *pflag.FlagSet, options *load.Options) {
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "concurrent reads, and concurrent uploads, beyond which a request fails")
 }
 
-func runLoad(command *cobra.Command, options load.Options, runsAudit bool) error {
+func runLoad(command *cobra.Command, options load.Options, phases loadPhases) error {
 	generator, err := load.NewGenerator(options)
 	if err != nil {
 		return cliutil.WithExitCode(cliutil.ExitUsage, err)
@@ -76,13 +130,16 @@ func runLoad(command *cobra.Command, options load.Options, runsAudit bool) error
 	defer generator.CloseIdleConnections()
 	ctx := command.Context()
 	var result loadResult
-	if result.Preload, err = generator.Preload(ctx); err != nil {
+	if result.Preload, err = phases.prepareFiles(ctx, generator); err != nil {
 		return err
 	}
 	if result.Report, err = generator.Run(ctx); err != nil {
 		return err
 	}
-	if runsAudit && ctx.Err() == nil {
+	if err := phases.savePopulation(generator); err != nil {
+		return err
+	}
+	if phases.runsAudit && ctx.Err() == nil {
 		audit, err := generator.Audit(ctx)
 		if err != nil {
 			return err

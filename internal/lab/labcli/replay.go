@@ -27,7 +27,9 @@ func newReplayCommand() *cobra.Command {
 		Short: "Run a local cluster whose peer processes follow a churn trace",
 		Long: `Starts a local cluster, writes DIR/cluster.json, imports the warm-up days as history, and then starts and ends peer
 processes as the trace says. Half of the departures are silent. When the hours end, it starts every peer that has not
-left permanently, prints its report, and runs until SIGINT or SIGTERM.`,
+left permanently, prints its report, and runs until SIGINT or SIGTERM.
+
+With --cluster-file, it runs only its --slice of the peers against servers on other machines, and takes their settings.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -35,7 +37,10 @@ left permanently, prints its report, and runs until SIGINT or SIGTERM.`,
 	flags.StringVar(&options.Directory, "directory", "", "new directory for the cluster's data and cluster.json")
 	flags.BoolVar(&options.PublicRead, "public-read", false, "allow reads without a token")
 	flags.BoolVar(&waitsForSignal, "wait-for-signal", false, "start churn at SIGUSR1, so that files can be loaded first")
+	flags.StringVar(&options.ClusterFile, "cluster-file", "", "cluster file of running servers, after import-history; only peers are then started")
+	addSliceFlags(flags, &options.Slice, &options.StartTime, "peers")
 	settingsFlags := addReplayFlags(flags, &options)
+	command.MarkFlagsMutuallyExclusive("start-time", "wait-for-signal")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("trace"), command.MarkFlagRequired("directory")))
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -61,18 +66,23 @@ left permanently, prints its report, and runs until SIGINT or SIGTERM.`,
 	return command
 }
 
-func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.SettingsFlags {
+// addPlanFlags adds the flags that select the peers and their history.
+func addPlanFlags(flags *pflag.FlagSet, options *replay.Options) {
 	flags.IntVar(&options.PeerCount, "peers", options.PeerCount, "peers, chosen from the members during the replayed hours; 0 selects all")
-	flags.Float64Var(&options.TimeScale, "time-scale", options.TimeScale, "trace seconds per real second")
 	flags.Float64Var(&options.WarmupDays, "warmup-days", options.WarmupDays, "days at the trace's start that are imported as history")
 	flags.Float64Var(&options.Hours, "hours", options.Hours, "trace hours replayed after the warm-up; 0 selects the rest of the trace")
 	flags.Float64Var(&options.UplinkScale, "uplink-scale", options.UplinkScale, "factor applied to every peer's uplink limit")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice but file content")
+}
+
+func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.SettingsFlags {
+	addPlanFlags(flags, options)
+	flags.Float64Var(&options.TimeScale, "time-scale", options.TimeScale, "trace seconds per real second")
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of the cluster's ports; 0 selects free ports")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
 	flags.Var((*cliutil.ByteSize)(&options.GatewayCacheBytes), "gateway-cache-bytes", "size of each gateway's cache; 0 disables it")
 	flags.StringVar(&options.Settings.Policy, "policy", "holdfast", "placement and repair policy")
-	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice but file content")
 	flags.StringVar(&options.Executable, "executable", "", "path of the holdfast program (default: beside this program, or on PATH)")
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
 	volumeFlag := flags.Lookup("max-volume-bytes")

@@ -22,9 +22,12 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newBenchmarkCommand(),
 		newDemoCommand(),
+		newImportHistoryCommand(),
 		newLoadCommand(),
+		newMergeCommand(),
 		newReplayCommand(),
 		newTraceCommand(),
+		newUsageCommand(),
 	)
 	return root
 }

@@ -40,7 +40,7 @@ func TestTraceGenerateWritesLoadableTrace(t *testing.T) {
 
 func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"load":                      `"cluster" not set`,
+		"load":                      "[cluster gateway] is required",
 		"replay":                    `"trace" not set`,
 		"benchmark --time-scale=0":  "time scale is 0",
 		"benchmark --read-rate=-1":  "read rate is -1",

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	bulkConcurrency = 64
-	retryInterval   = 200 * time.Millisecond
+	retryInterval = 200 * time.Millisecond
 	// bulkReadTimeout is added to a file's deadline in the audit, which checks content and not latency.
 	bulkReadTimeout = 30 * time.Second
 )
@@ -34,13 +33,13 @@ type AuditReport struct {
 	Seconds         float64 `json:"seconds"`
 }
 
-// Preload uploads Options.FileCount files. It retries refusals until no upload has succeeded for Options.RetryTimeout.
+// Preload uploads its slice of Options.FileCount files. It retries refusals until no upload has succeeded for Options.RetryTimeout.
 func (g *Generator) Preload(ctx context.Context) (PreloadReport, error) {
 	start := time.Now()
-	files := make([]file, g.options.FileCount)
+	files := make([]file, g.options.Slice.CountItems(g.options.FileCount))
 	firstIndex := g.nextFileIndex.Add(uint64(len(files))) - uint64(len(files))
 	retries := &retrier{start: start, timeout: g.options.RetryTimeout}
-	err := forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {
+	err := g.forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {
 		files[index] = g.content.createFile(firstIndex + uint64(index))
 		if result := retries.repeatUntilSuccess(ctx, func() outcome { return g.uploadFile(files[index]) }); result.cause != "" {
 			return fmt.Errorf("preload file %d of %d: %s: %s", index+1, len(files), result.cause, result.detail)
@@ -67,10 +66,10 @@ func (g *Generator) Audit(ctx context.Context) (AuditReport, error) {
 	files := g.ranking.listFiles()
 	retries := &retrier{start: start, timeout: g.options.RetryTimeout}
 	var unreadableCount, cacheHitCount atomic.Int64
-	err := forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {
+	err := g.forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {
 		f := files[index]
 		result := retries.repeatUntilSuccess(ctx, func() outcome {
-			return g.readFile(f, time.Now().Add(bulkReadTimeout+ComputeReadDeadline(f.size)))
+			return g.readFile(f, time.Now().Add(bulkReadTimeout+g.options.computeDeadline(f.size)))
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -114,9 +113,9 @@ func (r *retrier) repeatUntilSuccess(ctx context.Context, attempt func() outcome
 	}
 }
 
-func forEachIndex(ctx context.Context, count int, visit func(context.Context, int) error) error {
+func (g *Generator) forEachIndex(ctx context.Context, count int, visit func(context.Context, int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(bulkConcurrency)
+	group.SetLimit(g.options.BulkConcurrency)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
 		group.Go(func() error { return visit(groupContext, index) })
 	}

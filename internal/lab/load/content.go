@@ -42,6 +42,7 @@ type file struct {
 
 // contentSource derives each file's size and bytes from its index.
 type contentSource struct {
+	key       [16]byte
 	block     cipher.Block
 	seed      uint64
 	meanSize  int64
@@ -53,11 +54,15 @@ func newContentSource(options *Options) (*contentSource, error) {
 	if _, err := cryptorand.Read(key[:]); err != nil {
 		return nil, fmt.Errorf("generate content key: %w", err)
 	}
+	return openContentSource(options, key)
+}
+
+func openContentSource(options *Options, key [16]byte) (*contentSource, error) {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		return nil, fmt.Errorf("create content cipher: %w", err)
 	}
-	return &contentSource{block: block, seed: options.Seed, meanSize: options.MeanFileSize, fixedSize: options.FixedSize}, nil
+	return &contentSource{key: key, block: block, seed: options.getSliceSeed(), meanSize: options.MeanFileSize, fixedSize: options.FixedSize}, nil
 }
 
 func (s *contentSource) computeSize(index uint64) int64 {

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
 const (
@@ -18,6 +22,8 @@ const (
 	maxSleep = 100 * time.Millisecond
 	// connectionHeadroom is the stall that the connections opened before a run can absorb.
 	connectionHeadroom = 50 * time.Millisecond
+	// preparationTime is how long before Options.StartTime the connections are opened.
+	preparationTime = 3 * time.Second
 )
 
 // Second words of the PCG seeds, which give each use of Options.Seed its own sequence.
@@ -29,9 +35,11 @@ const (
 
 // Generator owns a set of generated files and the connections to a cluster's gateways.
 type Generator struct {
-	options       Options
-	content       *contentSource
-	pools         []*gatewayPool
+	options Options
+	content *contentSource
+	pools   []*gatewayPool
+	// healthyPools are the pools that receive requests. The list is never empty.
+	healthyPools  atomic.Pointer[[]*gatewayPool]
 	ranking       fileRanking
 	nextFileIndex atomic.Uint64
 	requestCount  atomic.Uint64
@@ -56,7 +64,7 @@ func NewGenerator(options Options) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{options: options, content: content, violations: Violations{CountByKind: map[string]int64{}, Examples: []string{}}}
-	g.ranking.random = rand.New(rand.NewPCG(options.Seed, streamRanking))
+	g.ranking.random = rand.New(rand.NewPCG(options.getSliceSeed(), streamRanking))
 	for _, baseURL := range options.Gateways {
 		pool, err := newGatewayPool(baseURL, options.Token)
 		if err != nil {
@@ -64,6 +72,7 @@ func NewGenerator(options Options) (*Generator, error) {
 		}
 		g.pools = append(g.pools, pool)
 	}
+	g.healthyPools.Store(&g.pools)
 	return g, nil
 }
 
@@ -98,10 +107,15 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	if g.options.ReadRate > 0 && len(g.ranking.listFiles()) == 0 {
 		return nil, errors.New("no file is stored; call Preload before Run")
 	}
+	if err := partition.CheckStartTime(g.options.StartTime); err != nil {
+		return nil, err
+	}
+	defer g.startHealthChecks(ctx)()
+	sleepUntil(ctx, g.options.StartTime.Add(-preparationTime))
 	g.openConnections(ctx)
 	results := newRecorder(&g.options)
 	results.sampleStatus(g)
-	results.start = time.Now()
+	results.start = cmp.Or(g.options.StartTime, time.Now())
 	var group sync.WaitGroup
 	group.Go(func() { g.generateReads(ctx, results) })
 	group.Go(func() { g.generateUploads(ctx, results) })
@@ -121,9 +135,9 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 // openConnections fills the pools before the clock starts, so that a run does not begin with a burst of dials.
 func (g *Generator) openConnections(ctx context.Context) {
 	deadline := time.Now().Add(dialTimeout)
-	count := min(int(g.options.ReadRate*connectionHeadroom.Seconds()), g.options.MaxInFlight)
+	count := min(int(g.options.ReadRate*connectionHeadroom.Seconds())/g.options.Slice.GetCount(), g.options.MaxInFlight)
 	// A failure is not an error here: the run reports its effect.
-	_ = forEachIndex(ctx, count, func(_ context.Context, index int) error {
+	_ = g.forEachIndex(ctx, count, func(_ context.Context, index int) error {
 		isHealthy(g.pools[index%len(g.pools)], deadline)
 		return nil
 	})
@@ -137,7 +151,7 @@ type scheduledRead struct {
 func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 	workers := newWorkerPool(g.options.MaxInFlight, func(read scheduledRead) {
 		lag := time.Since(read.scheduled)
-		deadline := ComputeReadDeadline(read.file.size)
+		deadline := g.options.computeDeadline(read.file.size)
 		result := g.readFile(read.file, read.scheduled.Add(deadline+lateReadTimeout))
 		latency := time.Since(read.scheduled)
 		if result.cause == "" && latency > deadline {
@@ -146,14 +160,21 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 		results.recordRead(read, result, latency, lag)
 	})
 	defer workers.close()
-	random := rand.New(rand.NewPCG(g.options.Seed, streamReads))
+	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), streamReads))
 	popularityRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-	scheduleArrivals(ctx, random, g.options.ReadRate, results.start, g.options.Duration, func(scheduled time.Time) {
-		read := scheduledRead{file: g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent), scheduled: scheduled}
+	for scheduled := range listArrivals(random, g.options.ReadRate, results.start, g.options.Duration) {
+		selected, isLocal := g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent, g.options.Slice)
+		if !isLocal {
+			continue
+		}
+		if !sleepUntil(ctx, scheduled) {
+			return
+		}
+		read := scheduledRead{file: selected, scheduled: scheduled}
 		if !workers.submitTask(read) {
 			results.recordRead(read, outcome{cause: causeOverflow}, 0, time.Since(scheduled))
 		}
-	})
+	}
 }
 
 func (g *Generator) generateUploads(ctx context.Context, results *recorder) {
@@ -166,25 +187,28 @@ func (g *Generator) generateUploads(ctx context.Context, results *recorder) {
 		results.recordUpload(scheduled, created.size, result)
 	})
 	defer workers.close()
-	random := rand.New(rand.NewPCG(g.options.Seed, streamUploads))
-	scheduleArrivals(ctx, random, g.options.UploadRate, results.start, g.options.Duration, func(scheduled time.Time) {
-		if !workers.submitTask(scheduled) {
-			results.recordUpload(scheduled, 0, outcome{cause: causeOverflow})
-		}
-	})
-}
-
-// scheduleArrivals calls dispatch at each arrival of a Poisson process. When it runs late, it catches up and skips none.
-func scheduleArrivals(ctx context.Context, random *rand.Rand, rate float64, start time.Time, duration time.Duration, dispatch func(scheduled time.Time)) {
-	if rate == 0 {
-		return
-	}
-	for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
-		scheduled := start.Add(time.Duration(seconds * float64(time.Second)))
+	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), streamUploads))
+	for scheduled := range listArrivals(random, g.options.UploadRate/float64(g.options.Slice.GetCount()), results.start, g.options.Duration) {
 		if !sleepUntil(ctx, scheduled) {
 			return
 		}
-		dispatch(scheduled)
+		if !workers.submitTask(scheduled) {
+			results.recordUpload(scheduled, 0, outcome{cause: causeOverflow})
+		}
+	}
+}
+
+// listArrivals yields the times of a Poisson process. A caller that runs late catches up and skips none.
+func listArrivals(random *rand.Rand, rate float64, start time.Time, duration time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		if rate == 0 {
+			return
+		}
+		for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
+			if !yield(start.Add(time.Duration(seconds * float64(time.Second)))) {
+				return
+			}
+		}
 	}
 }
 

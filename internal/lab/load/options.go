@@ -6,11 +6,14 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
 const (
@@ -18,6 +21,7 @@ const (
 	DefaultMeanFileSize = 16 << 10
 
 	maxMeanFileSize = 1 << 30
+	minSizeScale    = 1e-5
 	maxRate         = 10_000_000
 	maxHourCount    = 10_000
 	// lateReadTimeout is how long a read continues after its deadline, so that late bodies are measured and checked.
@@ -43,6 +47,16 @@ type Options struct {
 	UploadRate float64 `json:"upload_rate"`
 	// MaxInFlight bounds concurrent reads and, separately, concurrent uploads.
 	MaxInFlight int `json:"max_in_flight"`
+	// SizeScale is the factor by which the files are smaller than those they stand for, whose deadlines apply; 0 is 1.
+	SizeScale float64 `json:"size_scale,omitempty"`
+	// Slice is this generator's part of the files and of the rates, which are totals over all slices.
+	Slice partition.Slice `json:"-"`
+	// StartTime, unless zero, is when Run sends its first request.
+	StartTime time.Time `json:"-"`
+	// HealthInterval, unless zero, is the time between health checks during Run. Gateways that fail one get no requests.
+	HealthInterval time.Duration `json:"-"`
+	// BulkConcurrency is the number of concurrent requests of Preload and Audit.
+	BulkConcurrency int `json:"-"`
 	// Seed determines sizes, arrival times and popularity, but not content.
 	Seed     uint64        `json:"seed"`
 	Duration time.Duration `json:"-"`
@@ -60,7 +74,7 @@ type Options struct {
 func NewDefaultOptions() Options {
 	return Options{
 		FileCount: 1000, MeanFileSize: DefaultMeanFileSize, ZipfExponent: 0.9, ReadRate: 1000, UploadRate: 10,
-		MaxInFlight: 4096, Seed: 1, Duration: time.Minute, TimeScale: 1, RetryTimeout: 30 * time.Second,
+		MaxInFlight: 4096, Seed: 1, Duration: time.Minute, TimeScale: 1, RetryTimeout: 30 * time.Second, BulkConcurrency: 64,
 	}
 }
 
@@ -71,6 +85,14 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("files is %d; expected at least 0", o.FileCount)
 	case o.FileCount == 0 && o.ReadRate > 0:
 		return errors.New("files is 0; reads need at least 1 preloaded file")
+	case o.FileCount > 0 && o.FileCount < o.Slice.GetCount():
+		return fmt.Errorf("files is %d; expected at least 1 for each of the %d slices", o.FileCount, o.Slice.GetCount())
+	case !(o.SizeScale == 0 || o.SizeScale >= minSizeScale && o.SizeScale <= 1):
+		return fmt.Errorf("size scale is %v; expected %v to 1", o.SizeScale, minSizeScale)
+	case o.BulkConcurrency < 1:
+		return fmt.Errorf("bulk concurrency is %d; expected at least 1", o.BulkConcurrency)
+	case o.HealthInterval < 0:
+		return fmt.Errorf("health interval is %v; expected at least 0", o.HealthInterval)
 	case o.MeanFileSize < minFileSize || o.MeanFileSize > maxMeanFileSize:
 		return fmt.Errorf("mean file size is %d bytes; expected %d to %d", o.MeanFileSize, minFileSize, maxMeanFileSize)
 	case !(o.ZipfExponent >= 0 && o.ZipfExponent <= 4):
@@ -95,3 +117,11 @@ func (o *Options) Validate() error {
 func ComputeReadDeadline(size int64) time.Duration {
 	return time.Second + time.Duration(size)*2*time.Microsecond
 }
+
+// computeDeadline returns the read deadline of the file that one of size bytes stands for.
+func (o *Options) computeDeadline(size int64) time.Duration {
+	return ComputeReadDeadline(int64(float64(size) / cmp.Or(o.SizeScale, 1)))
+}
+
+// getSliceSeed returns Seed for the first slice, and a seed of its own for each other one.
+func (o *Options) getSliceSeed() uint64 { return o.Seed + uint64(o.Slice.Index)<<32 }

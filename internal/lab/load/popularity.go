@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
 // fileRanking holds the acknowledged files, most popular first. It is safe for concurrent use.
@@ -23,11 +25,16 @@ func (r *fileRanking) addFile(f file) {
 	r.files[rank], r.files[last] = r.files[last], r.files[rank]
 }
 
-// sampleFile requires at least one file.
-func (r *fileRanking) sampleFile(random *rand.Rand, exponent float64) file {
+// sampleFile draws a rank among the files of all slices, which take the ranks in turn, and returns false when another
+// slice has it. It requires at least one file.
+func (r *fileRanking) sampleFile(random *rand.Rand, exponent float64, slice partition.Slice) (file, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.files[sampleZipf(random, len(r.files), exponent)]
+	rank := sampleZipf(random, len(r.files)*slice.GetCount(), exponent)
+	if !slice.Contains(rank) {
+		return file{}, false
+	}
+	return r.files[rank/slice.GetCount()], true
 }
 
 func (r *fileRanking) listFiles() []file {

@@ -13,6 +13,7 @@ const maxRecordedLatency = time.Hour
 
 // recorder accumulates the results of one run. It is safe for concurrent use.
 type recorder struct {
+	options      *Options
 	start        time.Time
 	hourDuration time.Duration
 
@@ -27,7 +28,7 @@ type recorder struct {
 
 func newRecorder(options *Options) *recorder {
 	r := &recorder{
-		start:        time.Now(),
+		options: options, start: time.Now(),
 		hourDuration: time.Duration(math.Ceil(min(float64(time.Hour)/options.TimeScale, math.MaxInt64/2))),
 		readLatency:  newHistogram(3), uploadLatency: newHistogram(3), scheduleLag: newHistogram(2),
 		report: Report{MissCauses: map[string]int64{}, RefusalCauses: map[string]int64{}},
@@ -74,7 +75,7 @@ func (r *recorder) recordRead(read scheduledRead, result outcome, latency, lag t
 		hour.MissCount++
 		r.report.MissCauses[result.cause]++
 		// A fast failure must not improve the percentiles.
-		latency = max(latency, ComputeReadDeadline(read.file.size))
+		latency = max(latency, r.options.computeDeadline(read.file.size))
 	}
 	if result.cause == "" || result.cause == causeLate {
 		r.answeredCount++
@@ -112,42 +113,54 @@ func (r *recorder) recordUpload(scheduled time.Time, size int64, result outcome)
 func (r *recorder) buildReport(elapsed time.Duration) (*Report, error) {
 	report := &r.report
 	for index := range report.Hours {
-		hour := &report.Hours[index]
-		hour.MissRate = computeRatio(hour.MissCount, hour.ReadCount)
-		hour.P50Milliseconds = getPercentileMilliseconds(r.hourLatencies[index], 50)
-		hour.P99Milliseconds = getPercentileMilliseconds(r.hourLatencies[index], 99)
-		report.ReadCount += hour.ReadCount
-		report.MissCount += hour.MissCount
-		report.UploadCount += hour.UploadCount
-		report.RefusedUploadCount += hour.RefusedUploadCount
-		if hour.MissCount > report.Hours[report.WorstHour].MissCount {
-			report.WorstHour = index
-		}
+		report.Hours[index].P50Milliseconds = getPercentileMilliseconds(r.hourLatencies[index], 50)
+		report.Hours[index].P99Milliseconds = getPercentileMilliseconds(r.hourLatencies[index], 99)
 	}
+	report.sumHours()
 	report.Seconds, report.HourSeconds = max(elapsed, time.Microsecond).Seconds(), r.hourDuration.Seconds()
-	report.WorstHourMissRate = report.Hours[report.WorstHour].MissRate
-	report.MissRate = computeRatio(report.MissCount, report.ReadCount)
-	report.RefusedUploadShare = computeRatio(report.RefusedUploadCount, report.UploadCount)
 	report.CacheHitRate = computeRatio(r.cacheHitCount, r.answeredCount)
 	report.ReadsPerSecond = float64(report.ReadCount-report.MissCount) / report.Seconds
 	report.ReadBytesPerSecond = float64(r.readBytes) / report.Seconds
-	report.P50Milliseconds = getPercentileMilliseconds(r.readLatency, 50)
-	report.P99Milliseconds = getPercentileMilliseconds(r.readLatency, 99)
-	report.P999Milliseconds = getPercentileMilliseconds(r.readLatency, 99.9)
-	report.MaxMilliseconds = getPercentileMilliseconds(r.readLatency, 100)
-	report.UploadP50Milliseconds = getPercentileMilliseconds(r.uploadLatency, 50)
-	report.UploadP99Milliseconds = getPercentileMilliseconds(r.uploadLatency, 99)
 	report.ScheduleLagP99Milliseconds = getPercentileMilliseconds(r.scheduleLag, 99)
 	report.MeanUnreachableShare = r.unreachableShareSum / float64(max(report.StatusSampleCount, 1))
+	return report, report.setLatencies(r.readLatency, r.uploadLatency)
+}
 
-	readHistogram, err := r.readLatency.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-	if err != nil {
-		return nil, fmt.Errorf("encode read histogram: %w", err)
+// sumHours derives the totals and the miss rates from the hours' counts.
+func (r *Report) sumHours() {
+	r.ReadCount, r.MissCount, r.UploadCount, r.RefusedUploadCount, r.WorstHour = 0, 0, 0, 0, 0
+	for index := range r.Hours {
+		hour := &r.Hours[index]
+		hour.MissRate = computeRatio(hour.MissCount, hour.ReadCount)
+		r.ReadCount += hour.ReadCount
+		r.MissCount += hour.MissCount
+		r.UploadCount += hour.UploadCount
+		r.RefusedUploadCount += hour.RefusedUploadCount
+		if hour.MissCount > r.Hours[r.WorstHour].MissCount {
+			r.WorstHour = index
+		}
 	}
-	uploadHistogram, err := r.uploadLatency.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	r.WorstHourMissRate = r.Hours[r.WorstHour].MissRate
+	r.MissRate = computeRatio(r.MissCount, r.ReadCount)
+	r.RefusedUploadShare = computeRatio(r.RefusedUploadCount, r.UploadCount)
+}
+
+// setLatencies stores the histograms and their percentiles.
+func (r *Report) setLatencies(readLatency, uploadLatency *hdrhistogram.Histogram) error {
+	r.P50Milliseconds = getPercentileMilliseconds(readLatency, 50)
+	r.P99Milliseconds = getPercentileMilliseconds(readLatency, 99)
+	r.P999Milliseconds = getPercentileMilliseconds(readLatency, 99.9)
+	r.MaxMilliseconds = getPercentileMilliseconds(readLatency, 100)
+	r.UploadP50Milliseconds = getPercentileMilliseconds(uploadLatency, 50)
+	r.UploadP99Milliseconds = getPercentileMilliseconds(uploadLatency, 99)
+	readHistogram, err := readLatency.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 	if err != nil {
-		return nil, fmt.Errorf("encode upload histogram: %w", err)
+		return fmt.Errorf("encode read histogram: %w", err)
 	}
-	report.ReadHistogram, report.UploadHistogram = string(readHistogram), string(uploadHistogram)
-	return report, nil
+	uploadHistogram, err := uploadLatency.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	if err != nil {
+		return fmt.Errorf("encode upload histogram: %w", err)
+	}
+	r.ReadHistogram, r.UploadHistogram = string(readHistogram), string(uploadHistogram)
+	return nil
 }

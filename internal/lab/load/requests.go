@@ -43,9 +43,9 @@ type outcome struct {
 // sendWithRetry sends r to the next gateway and, after a connection failure, once more to the one after it.
 // isFinal reports whether an error is the gateway's answer rather than a connection failure.
 func (g *Generator) sendWithRetry(r *request, deadline time.Time, isFinal func(*gatewayPool, error) bool) (retried bool, err error) {
-	first := g.requestCount.Add(1)
+	first, pools := g.requestCount.Add(1), *g.healthyPools.Load()
 	for attempt := range uint64(2) {
-		pool := g.pools[(first+attempt)%uint64(len(g.pools))]
+		pool := pools[(first+attempt)%uint64(len(pools))]
 		err = pool.sendRequest(r, deadline)
 		if err == nil || !time.Now().Before(deadline) || (isFinal != nil && isFinal(pool, err)) {
 			return attempt > 0, err
@@ -118,13 +118,17 @@ func isHealthy(pool *gatewayPool, deadline time.Time) bool {
 	if err != nil {
 		return false
 	}
-	var status int
-	err = pool.sendOnConnection(conn, &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
-		status = response.StatusCode
+	var isOK bool
+	return pool.sendOnConnection(conn, newHealthRequest(&isOK), deadline) == nil && isOK
+}
+
+// newHealthRequest returns a request for /healthz that sets isOK when the status is 200.
+func newHealthRequest(isOK *bool) *request {
+	return &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
+		*isOK = response.StatusCode == http.StatusOK
 		_, err := readSmallBody(response)
 		return err
-	}}, deadline)
-	return err == nil && status == http.StatusOK
+	}}
 }
 
 // uploadFile stores one file, checks the acknowledgement, and records any violation.
@@ -133,7 +137,7 @@ func (g *Generator) uploadFile(f file) outcome {
 		status int
 		body   []byte
 	)
-	deadline := time.Now().Add(uploadTimeout + ComputeReadDeadline(f.size))
+	deadline := time.Now().Add(uploadTimeout + g.options.computeDeadline(f.size))
 	retried, err := g.sendWithRetry(&request{
 		method: http.MethodPut, path: "/v1/files", bodySize: f.size,
 		writeBody: func(writer io.Writer) error { return g.content.writeContent(writer, f) },

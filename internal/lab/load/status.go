@@ -53,7 +53,11 @@ func (r *recorder) monitorCluster(ctx context.Context, g *Generator) {
 	}
 }
 
+// sampleStatus does nothing outside the first slice, because the status is that of the whole cluster.
 func (r *recorder) sampleStatus(g *Generator) {
+	if g.options.Slice.Index > 0 {
+		return
+	}
 	status, err := g.FetchStatus()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

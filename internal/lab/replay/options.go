@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -55,6 +56,12 @@ type Options struct {
 	GatewayCacheBytes int64          `json:"gateway_cache_bytes"`
 	PublicRead        bool           `json:"-"`
 	Settings          *wire.Settings `json:"settings"`
+	// ClusterFile, unless empty, is the cluster file of running servers, which replace the local ones and supply Settings.
+	ClusterFile string `json:"-"`
+	// Slice selects the peers that this machine runs. It needs ClusterFile.
+	Slice partition.Slice `json:"-"`
+	// StartTime, unless zero, is when Run starts the window.
+	StartTime time.Time `json:"-"`
 	// Seed determines the choice of peers and of silent departures.
 	Seed uint64 `json:"seed"`
 	// Logger receives progress; nil discards it.
@@ -90,6 +97,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("time scale is %v; expected 1 to 1000000", o.TimeScale)
 	case !(o.UplinkScale > 0 && o.UplinkScale <= 1e6):
 		return fmt.Errorf("uplink scale is %v; expected more than 0 and at most 1000000", o.UplinkScale)
+	case o.Slice.GetCount() > 1 && o.ClusterFile == "":
+		return fmt.Errorf("slice is %v; slices need the cluster file of shared servers", &o.Slice)
 	case o.GatewayCount < 1:
 		return fmt.Errorf("gateways is %d; expected at least 1", o.GatewayCount)
 	case o.CoordinatorCount < 1:

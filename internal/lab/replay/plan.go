@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,11 +9,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const unlabelledNetworkPrefix = "unlabelled-"
+const (
+	unlabelledNetworkPrefix = "unlabelled-"
+	stablePercent           = 5
+)
 
 // plan is everything that a replay does to its peers. It depends only on the trace and the options.
 type plan struct {
@@ -31,6 +36,8 @@ type peerPlan struct {
 	events []peerEvent
 	// returnsAfterEnd is false for a peer that has left permanently by the window's end.
 	returnsAfterEnd bool
+	// isStable is set for the peers that were online longest during the warm-up.
+	isStable bool
 	// wipedAfterEnd is set when the peer is offline at the window's end and its next session has an empty disk.
 	wipedAfterEnd bool
 }
@@ -66,7 +73,33 @@ func buildPlan(source *trace.Trace, options *Options) (*plan, error) {
 		peer.spec = buildPeerSpec(index, member, options.UplinkScale)
 		p.peers = append(p.peers, peer)
 	}
+	p.markStablePeers()
 	return p, nil
+}
+
+func (p *plan) markStablePeers() {
+	uptimes, indexes := make([]time.Duration, len(p.peers)), make([]int, len(p.peers))
+	for index, peer := range p.peers {
+		indexes[index] = index
+		for _, session := range peer.history {
+			uptimes[index] += min(session.End, p.start) - session.Start
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(uptimes[b], uptimes[a]) })
+	for _, index := range indexes[:len(indexes)*stablePercent/100] {
+		p.peers[index].isStable = true
+	}
+}
+
+// keepSlice removes the peers of other slices.
+func (p *plan) keepSlice(slice partition.Slice) {
+	var peers []peerPlan
+	for index, peer := range p.peers {
+		if slice.Contains(index) {
+			peers = append(peers, peer)
+		}
+	}
+	p.peers = peers
 }
 
 // listMembers returns the peers that have joined before the window's end and have a session after its start.

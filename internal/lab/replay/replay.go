@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
+	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -26,6 +30,10 @@ type Replay struct {
 	options Options
 	driver  *churnDriver
 	cluster *localcluster.Cluster
+	// servers is nil unless Options.ClusterFile is set.
+	servers *remote.Servers
+	// meter is nil unless Options.ClusterFile is set.
+	meter *peerMeter
 	// origin is the policy time of trace time 0.
 	origin time.Time
 }
@@ -38,6 +46,9 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.ClusterFile != "" {
+		return startSlice(ctx, source, options)
 	}
 	p, err := buildPlan(source, &options)
 	if err != nil {
@@ -56,14 +67,14 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 	clusterOptions := localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, BasePort: options.BasePort,
 		GatewayCount: options.GatewayCount, CoordinatorCount: options.CoordinatorCount, Settings: options.Settings,
-		GatewayCacheBytes: options.GatewayCacheBytes, PublicRead: options.PublicRead, BeforePeers: r.importWarmup,
-		Logger: options.Logger,
+		GatewayCacheBytes: options.GatewayCacheBytes, PublicRead: options.PublicRead, Logger: options.Logger,
+		Peers: p.listPeerOptions(),
+		BeforePeers: func(ctx context.Context, cluster *localcluster.Cluster) error {
+			return r.importWarmup(ctx, cluster.Client(), cluster.GetPeerID)
+		},
 	}
 	if options.GatewayCacheBytes == 0 {
 		clusterOptions.GatewayCacheBytes = -1 // localcluster reads 0 as the gateway's default.
-	}
-	for _, peer := range p.peers {
-		clusterOptions.Peers = append(clusterOptions.Peers, localcluster.PeerOptions{Spec: peer.spec, Stopped: !peer.onlineAtStart})
 	}
 	report := r.BuildReport()
 	options.Logger.Info("starting cluster", "peers", report.PeerCount, "online", report.OnlineAtStartCount, "directory", options.Directory)
@@ -72,6 +83,13 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 	}
 	r.driver.nodes = r.cluster
 	return r, nil
+}
+
+func (p *plan) listPeerOptions() (peers []localcluster.PeerOptions) {
+	for _, peer := range p.peers {
+		peers = append(peers, localcluster.PeerOptions{Spec: peer.spec, Stopped: !peer.onlineAtStart})
+	}
+	return peers
 }
 
 func createDirectory(options *Options) error {
@@ -94,19 +112,19 @@ func createDirectory(options *Options) error {
 }
 
 // importWarmup stops policy time at the end of the warm-up before it imports the history, which is then in the past.
-func (r *Replay) importWarmup(ctx context.Context, cluster *localcluster.Cluster) error {
+func (r *Replay) importWarmup(ctx context.Context, client *clusterclient.Client, getPeerID func(name string) uint64) error {
 	start := time.Now()
-	if err := r.setClockScale(ctx, cluster, 0, start); err != nil {
+	if err := r.setClockScale(ctx, client, 0, start); err != nil {
 		return err
 	}
 	p := r.driver.plan
 	peerIDs := make([]uint64, len(p.peers))
 	for index, peer := range p.peers {
-		peerIDs[index] = cluster.GetPeerID(peer.spec.Name)
+		peerIDs[index] = getPeerID(peer.spec.Name)
 	}
 	for _, request := range splitHistory(p.buildHistory(r.origin, peerIDs)) {
 		callContext, cancel := context.WithTimeout(ctx, rootCallTimeout)
-		_, err := wire.ImportHistory.Call(callContext, cluster.Client().GetLeader(wire.RootGroup), request)
+		_, err := wire.ImportHistory.Call(callContext, client.GetLeader(wire.RootGroup), request)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("import warm-up history: %w", err)
@@ -116,11 +134,15 @@ func (r *Replay) importWarmup(ctx context.Context, cluster *localcluster.Cluster
 	return nil
 }
 
-func (r *Replay) setClockScale(ctx context.Context, cluster *localcluster.Cluster, scale float64, now time.Time) error {
+// setClockScale changes the rate of trace time at now, which may be in the future. The first slice tells the cluster.
+func (r *Replay) setClockScale(ctx context.Context, client *clusterclient.Client, scale float64, now time.Time) error {
 	clock := &wire.Clock{RealMs: now.UnixMilli(), PolicyMs: r.origin.Add(r.driver.setScale(scale, now)).UnixMilli(), Scale: scale}
+	if r.options.Slice.Index > 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, rootCallTimeout)
 	defer cancel()
-	if _, err := wire.UpdateDirectory.Call(ctx, cluster.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{Clock: clock}); err != nil {
+	if _, err := wire.UpdateDirectory.Call(ctx, client.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{Clock: clock}); err != nil {
 		return fmt.Errorf("set policy clock to scale %v: %w", scale, err)
 	}
 	return nil
@@ -128,9 +150,18 @@ func (r *Replay) setClockScale(ctx context.Context, cluster *localcluster.Cluste
 
 // Run replays the window and returns at its end, with policy time running in real time.
 func (r *Replay) Run(ctx context.Context) error {
-	start := time.Now()
-	if err := r.setClockScale(ctx, r.cluster, r.options.TimeScale, start); err != nil {
+	if err := partition.CheckStartTime(r.options.StartTime); err != nil {
 		return err
+	}
+	start := cmp.Or(r.options.StartTime, time.Now())
+	if err := r.setClockScale(ctx, r.getClient(), r.options.TimeScale, start); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, start); err != nil {
+		return err
+	}
+	if r.meter != nil {
+		defer r.meter.startMeasurement(ctx)()
 	}
 	r.options.Logger.Info("churn started", "duration", r.GetRealDuration().Round(time.Second))
 	result := make(chan error, 1)
@@ -144,7 +175,7 @@ func (r *Replay) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return r.setClockScale(ctx, r.cluster, 1, time.Now())
+			return r.setClockScale(ctx, r.getClient(), 1, time.Now())
 		case <-ticker.C:
 			if version := r.driver.getProcessVersion(); version != writtenVersion {
 				if err := r.cluster.WriteManifest(); err != nil {
@@ -163,7 +194,19 @@ func (r *Replay) Finish() error {
 }
 
 // Stop ends every process.
-func (r *Replay) Stop() { r.cluster.Stop() }
+func (r *Replay) Stop() {
+	r.cluster.Stop()
+	if r.servers != nil {
+		r.servers.Close()
+	}
+}
+
+func (r *Replay) getClient() *clusterclient.Client {
+	if r.servers != nil {
+		return r.servers.Client
+	}
+	return r.cluster.Client()
+}
 
 // GetCluster returns the cluster. Only the Replay may start and stop its peers.
 func (r *Replay) GetCluster() *localcluster.Cluster { return r.cluster }
@@ -187,4 +230,10 @@ func (r *Replay) ListPeers() []PeerStatus {
 }
 
 // BuildReport describes the replay so far.
-func (r *Replay) BuildReport() Report { return r.driver.buildReport() }
+func (r *Replay) BuildReport() Report {
+	report := r.driver.buildReport()
+	if r.meter != nil {
+		report.Shares, report.Usage = r.meter.getResults()
+	}
+	return report
+}

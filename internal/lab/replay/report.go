@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
 // PeerStatus is the replay's own knowledge of a peer, which does not come from the cluster.
@@ -25,9 +27,11 @@ type EventCounts struct {
 
 // Report describes a replay and how closely it followed the trace.
 type Report struct {
-	PeerCount          int `json:"peers"`
-	OnlineAtStartCount int `json:"peers_online_at_start"`
-	LeftCount          int `json:"peers_left_permanently"`
+	PeerCount           int `json:"peers"`
+	OnlineAtStartCount  int `json:"peers_online_at_start"`
+	LeftCount           int `json:"peers_left_permanently"`
+	WithoutZoneCount    int `json:"peers_without_time_zone"`
+	WithoutNetworkCount int `json:"peers_without_isp"`
 	// IsResampled is set when the trace had too few members, so that peers were repeated with shifts of whole days.
 	IsResampled bool `json:"resampled"`
 	// ChurnGroups says where the peers' labels came from.
@@ -41,10 +45,12 @@ type Report struct {
 	EventLagP50Milliseconds float64 `json:"event_lag_p50_ms"`
 	EventLagP99Milliseconds float64 `json:"event_lag_p99_ms"`
 	EventLagMaxMilliseconds float64 `json:"event_lag_max_ms"`
+	// Shares and Usage are measured only on the machines of a cluster with external servers.
+	Shares *StableShares `json:"stable_peers,omitempty"`
+	Usage  usage.Report  `json:"usage,omitempty"`
 }
 
 func (r *Report) describePeers(p *plan) {
-	var withoutZoneCount, withoutNetworkCount int
 	for _, peer := range p.peers {
 		if peer.onlineAtStart {
 			r.OnlineAtStartCount++
@@ -53,16 +59,20 @@ func (r *Report) describePeers(p *plan) {
 			r.LeftCount++
 		}
 		if peer.spec.TimeZoneMinutes == nil {
-			withoutZoneCount++
+			r.WithoutZoneCount++
 		}
 		if strings.HasPrefix(peer.spec.Network, unlabelledNetworkPrefix) {
-			withoutNetworkCount++
+			r.WithoutNetworkCount++
 		}
 	}
+	r.describeChurnGroups()
+}
+
+func (r *Report) describeChurnGroups() {
 	r.ChurnGroups = "time zones and ISPs as declared in the trace"
-	if withoutZoneCount+withoutNetworkCount > 0 {
+	if r.WithoutZoneCount+r.WithoutNetworkCount > 0 {
 		r.ChurnGroups = fmt.Sprintf("%d peers without an ISP each declare their own network; %d without a time zone declare none, and the policy infers it from their history",
-			withoutNetworkCount, withoutZoneCount)
+			r.WithoutNetworkCount, r.WithoutZoneCount)
 	}
 }
 
@@ -81,6 +91,36 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	addRow("Churn", "%d arrivals (%d wiped), %d departures (%d silent)", r.ArrivalCount, r.WipeCount, r.DepartureCount, r.SilentDepartureCount)
 	addRow("Failure detection", "%.1f trace minutes", r.DetectionTraceMinutes)
 	addRow("Event lag", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.EventLagP50Milliseconds, r.EventLagP99Milliseconds, r.EventLagMaxMilliseconds)
-	_, err := io.WriteString(writer, text.String())
-	return err
+	if s := r.Shares; s != nil {
+		addRow("Stable peers", "%d hold %.1f%% of the stored bytes and sent %.1f%% of the bytes", s.PeerCount, 100*s.StoredShare, 100*s.SentShare)
+	}
+	if _, err := io.WriteString(writer, text.String()); err != nil {
+		return err
+	}
+	return r.Usage.WriteSummary(writer)
+}
+
+// Merge adds the report of another slice. Lag percentiles become those of the worse slice.
+func (r *Report) Merge(other *Report) error {
+	if r.Hours != other.Hours || r.TimeScale != other.TimeScale {
+		return fmt.Errorf("replays of %v hours at time scale %v and of %v hours at %v are not slices of one run", r.Hours, r.TimeScale, other.Hours, other.TimeScale)
+	}
+	r.PeerCount += other.PeerCount
+	r.OnlineAtStartCount += other.OnlineAtStartCount
+	r.LeftCount += other.LeftCount
+	r.WithoutZoneCount += other.WithoutZoneCount
+	r.WithoutNetworkCount += other.WithoutNetworkCount
+	r.describeChurnGroups()
+	r.ArrivalCount += other.ArrivalCount
+	r.DepartureCount += other.DepartureCount
+	r.SilentDepartureCount += other.SilentDepartureCount
+	r.WipeCount += other.WipeCount
+	r.EventLagP50Milliseconds = max(r.EventLagP50Milliseconds, other.EventLagP50Milliseconds)
+	r.EventLagP99Milliseconds = max(r.EventLagP99Milliseconds, other.EventLagP99Milliseconds)
+	r.EventLagMaxMilliseconds = max(r.EventLagMaxMilliseconds, other.EventLagMaxMilliseconds)
+	if r.Shares != nil && other.Shares != nil {
+		r.Shares.add(other.Shares)
+	}
+	r.Usage = usage.Merge(r.Usage, other.Usage)
+	return nil
 }

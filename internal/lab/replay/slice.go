@@ -1,0 +1,176 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/remote"
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+const usageInterval = 5 * time.Second
+
+// connectServers returns a replay of all peers, without processes, whose settings are those of the servers.
+func connectServers(ctx context.Context, source *trace.Trace, options Options) (*Replay, error) {
+	servers, err := remote.Connect(ctx, options.ClusterFile, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	options.Settings = servers.Directory.Settings
+	p, err := buildPlan(source, &options)
+	if err != nil {
+		servers.Close()
+		return nil, err
+	}
+	r := &Replay{options: options, servers: servers}
+	r.driver = newChurnDriver(p, &r.options)
+	return r, nil
+}
+
+// ImportHistory prepares the new cluster of options.ClusterFile for the slices of a replay: it stops policy time at the
+// end of the warm-up, and imports every peer's history. options.Logger must be set.
+func ImportHistory(ctx context.Context, source *trace.Trace, options Options) (Report, error) {
+	r, err := connectServers(ctx, source, options)
+	if err != nil {
+		return Report{}, err
+	}
+	defer r.servers.Close()
+	if r.servers.Directory.Clock != nil {
+		return Report{}, errors.New("the cluster already has a replay's clock; a replay needs a new cluster")
+	}
+	r.origin = computePolicyOrigin(time.Now())
+	return r.BuildReport(), r.importWarmup(ctx, r.servers.Client, r.servers.GetPeerID)
+}
+
+// startSlice starts the slice's peers that are online at the end of the warm-up. It does not wait for them to connect.
+func startSlice(ctx context.Context, source *trace.Trace, options Options) (*Replay, error) {
+	r, err := connectServers(ctx, source, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.startSlicePeers(ctx); err != nil {
+		r.servers.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
+	p, directory := r.driver.plan, r.servers.Directory
+	// The first slice sets the running clock in advance, but that too starts at the end of the warm-up.
+	r.origin = time.UnixMilli(directory.Clock.GetPolicyMs()).Add(-p.start)
+	if directory.Clock == nil || computePolicyOrigin(r.origin.Add(-time.Second)).Sub(r.origin).Abs() > time.Millisecond {
+		return fmt.Errorf("the cluster's policy time is not at the end of %v warm-up days; run import-history on a new cluster first", r.options.WarmupDays)
+	}
+	p.keepSlice(r.options.Slice)
+	r.driver = newChurnDriver(p, &r.options)
+	if err := createDirectory(&r.options); err != nil {
+		return err
+	}
+	r.options.Logger.Info("starting peers", "peers", len(p.peers), "directory", r.options.Directory)
+	r.cluster, err = localcluster.StartPeers(ctx, localcluster.Options{
+		Directory: r.options.Directory, Executable: r.options.Executable, Peers: p.listPeerOptions(), Logger: r.options.Logger,
+	}, r.servers.Authority, directory.GatewayAddresses)
+	r.driver.nodes, r.meter = r.cluster, &peerMeter{plan: p, cluster: r.cluster}
+	return err
+}
+
+// StableShares says how much of the work fell to the 5% of all peers that were online longest during the warm-up.
+type StableShares struct {
+	PeerCount int `json:"peers"`
+	// Stored bytes are the sizes of the peers' files at the window's end.
+	StoredBytes      int64   `json:"stored_bytes"`
+	TotalStoredBytes int64   `json:"total_stored_bytes"`
+	StoredShare      float64 `json:"stored_share"`
+	// Sent bytes are what the processes wrote during the window, less the growth of their files: reads, but also
+	// repair, heartbeats and handshakes.
+	SentBytes      int64   `json:"sent_bytes"`
+	TotalSentBytes int64   `json:"total_sent_bytes"`
+	SentShare      float64 `json:"sent_share"`
+}
+
+func (s *StableShares) add(other *StableShares) {
+	s.PeerCount += other.PeerCount
+	s.StoredBytes += other.StoredBytes
+	s.TotalStoredBytes += other.TotalStoredBytes
+	s.SentBytes += other.SentBytes
+	s.TotalSentBytes += other.TotalSentBytes
+	s.StoredShare = float64(s.StoredBytes) / float64(max(s.TotalStoredBytes, 1))
+	s.SentShare = float64(s.SentBytes) / float64(max(s.TotalSentBytes, 1))
+}
+
+// peerMeter measures a slice's peers from outside. The cluster's nodes are parallel to the plan's peers.
+type peerMeter struct {
+	plan    *plan
+	cluster *localcluster.Cluster
+
+	mutex  sync.Mutex
+	shares *StableShares
+	usage  usage.Report
+}
+
+// startMeasurement returns a function that ends the measurement and stores its results.
+func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		initialSizes := m.measureDirectories()
+		report, writtenBytes := usage.Measure(ctx, usageInterval, m.listProcesses)
+		shares := &StableShares{}
+		for index, size := range m.measureDirectories() {
+			peer := &m.plan.peers[index]
+			sentBytes := max(0, int64(writtenBytes[peer.spec.Name])-max(0, size-initialSizes[index]))
+			added := StableShares{TotalStoredBytes: size, TotalSentBytes: sentBytes}
+			if peer.isStable {
+				added.PeerCount, added.StoredBytes, added.SentBytes = 1, size, sentBytes
+			}
+			shares.add(&added)
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.shares, m.usage = shares, report
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (m *peerMeter) getResults() (*StableShares, usage.Report) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.shares, m.usage
+}
+
+func (m *peerMeter) listProcesses() (processes []usage.Process) {
+	for _, node := range m.cluster.Manifest().Nodes {
+		if node.PID != 0 {
+			processes = append(processes, usage.Process{Name: node.Name, Role: node.Role, PID: node.PID})
+		}
+	}
+	return processes
+}
+
+// measureDirectories returns the total size of each peer's files. A file or directory that is gone counts as empty.
+func (m *peerMeter) measureDirectories() []int64 {
+	nodes := m.cluster.Manifest().Nodes
+	sizes := make([]int64, len(nodes))
+	for index, node := range nodes {
+		_ = filepath.WalkDir(node.DataDirectory, func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				if info, err := entry.Info(); err == nil {
+					sizes[index] += info.Size()
+				}
+			}
+			return nil
+		})
+	}
+	return sizes
+}

@@ -1,0 +1,123 @@
+// Package usage measures processes' CPU time, memory and output by sampling Linux's /proc.
+//
+// What a process does between its last sample and its exit is not counted.
+package usage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Process is a process to measure. Name stays the same when a node restarts with another PID.
+type Process struct {
+	Name, Role string
+	PID        int
+}
+
+// RoleUsage describes the processes of one role. Means are over the samples.
+type RoleUsage struct {
+	MeanProcessCount float64 `json:"mean_processes"`
+	// MeanCores is the CPU time of all processes per second, and MaxProcessCores that of the busiest one between two samples.
+	MeanCores       float64 `json:"mean_cores"`
+	MaxProcessCores float64 `json:"max_process_cores"`
+	// MeanPSSBytes is the proportional set size of all processes, and MaxProcessPSSBytes that of the largest one.
+	MeanPSSBytes       float64 `json:"mean_pss_bytes"`
+	MaxProcessPSSBytes uint64  `json:"max_process_pss_bytes"`
+}
+
+// Report holds the usage by role.
+type Report map[string]RoleUsage
+
+// Merge returns the usage of different processes during the same period.
+func Merge(first, second Report) Report {
+	merged := Report{}
+	maps.Copy(merged, first)
+	for role, b := range second {
+		a := merged[role]
+		merged[role] = RoleUsage{
+			MeanProcessCount: a.MeanProcessCount + b.MeanProcessCount, MeanCores: a.MeanCores + b.MeanCores, MeanPSSBytes: a.MeanPSSBytes + b.MeanPSSBytes,
+			MaxProcessCores: max(a.MaxProcessCores, b.MaxProcessCores), MaxProcessPSSBytes: max(a.MaxProcessPSSBytes, b.MaxProcessPSSBytes),
+		}
+	}
+	return merged
+}
+
+// WriteSummary prints the report for a person.
+func (r Report) WriteSummary(writer io.Writer) error {
+	for _, role := range slices.Sorted(maps.Keys(r)) {
+		u := r[role]
+		_, err := fmt.Fprintf(writer, "%-20s%.0f processes; each %.4f cores (peak %.2f) and %s PSS (peak %s)\n", "Usage: "+role, u.MeanProcessCount,
+			u.MeanCores/u.MeanProcessCount, u.MaxProcessCores, humanize.IBytes(uint64(u.MeanPSSBytes/u.MeanProcessCount)), humanize.IBytes(u.MaxProcessPSSBytes))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sample is one reading of a process. writtenBytes covers files and sockets.
+type sample struct {
+	cpuSeconds             float64
+	pssBytes, writtenBytes uint64
+}
+
+// Measure samples the processes at once, then at each interval, and last when ctx ends. It also returns the bytes that
+// each name wrote to files and sockets meanwhile.
+func Measure(ctx context.Context, interval time.Duration, listProcesses func() []Process) (Report, map[string]uint64) {
+	report, writtenBytes := Report{}, map[string]uint64{}
+	start := time.Now()
+	previous, previousTime, sampleCount := readSamples(listProcesses()), start, 0.0
+	for isLast := false; !isLast; sampleCount++ {
+		select {
+		case <-ctx.Done():
+			isLast = true
+		case <-time.After(interval):
+		}
+		current, now := readSamples(listProcesses()), time.Now()
+		for process, reading := range current {
+			before, u := previous[process], report[process.Role]
+			cpuSeconds := reading.cpuSeconds - before.cpuSeconds
+			u.MeanProcessCount++
+			u.MeanCores += cpuSeconds
+			u.MeanPSSBytes += float64(reading.pssBytes)
+			// The last period can be shorter than the resolution of CPU time.
+			u.MaxProcessCores = max(u.MaxProcessCores, cpuSeconds/max(now.Sub(previousTime), interval).Seconds())
+			u.MaxProcessPSSBytes = max(u.MaxProcessPSSBytes, reading.pssBytes)
+			report[process.Role] = u
+			writtenBytes[process.Name] += reading.writtenBytes - before.writtenBytes
+		}
+		previous, previousTime = current, now
+	}
+	for role, u := range report {
+		u.MeanProcessCount /= sampleCount
+		u.MeanPSSBytes /= sampleCount
+		u.MeanCores /= previousTime.Sub(start).Seconds()
+		report[role] = u
+	}
+	return report, writtenBytes
+}
+
+// readSamples omits the processes that have ended.
+func readSamples(processes []Process) map[Process]sample {
+	samples := make(map[Process]sample, len(processes))
+	for _, process := range processes {
+		if reading, err := readSample(process.PID); err == nil {
+			samples[process] = reading
+		}
+	}
+	return samples
+}
+
+// CheckProcess returns the reason why a process cannot be measured, or nil.
+func CheckProcess(pid int) error {
+	if _, err := readSample(pid); err != nil {
+		return fmt.Errorf("measure process %d: %w", pid, err)
+	}
+	return nil
+}
