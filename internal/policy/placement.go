@@ -49,6 +49,9 @@ func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 		return nil, fmt.Errorf("a volume needs peers in %d churn groups, but too few of the %d accepting online peers have capacity for %d bytes",
 			RequiredGroupCount, len(population.candidates), volumeBytes)
 	}
+	if p.isBaseline {
+		return holders, nil
+	}
 	if p.selectionCount == 0 {
 		p.typicalCost = p.set.computeCost()
 	}
@@ -74,6 +77,10 @@ func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
 	population := p.population
 	holders := make([]PeerIndex, 0, min(population.settings.Target, len(population.candidates)))
 	p.set.reset(population)
+	count := 1
+	if population.settings.Name == NameMostAvailable {
+		count = sampleCount
+	}
 	for len(holders) < cap(holders) {
 		s := search{pricing: prices}
 		switch missing := p.set.findMissingDiversity(population); {
@@ -85,10 +92,10 @@ func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
 		default:
 			s.required.group = missing.group
 		}
-		isFound := p.findCandidate(&s, 1)
+		isFound := p.findCandidate(&s, count)
 		if !isFound && (s.required.zone || s.required.network) {
 			s.ignoresCapacity = true
-			isFound = p.findCandidate(&s, 1)
+			isFound = p.findCandidate(&s, count)
 		}
 		if !isFound {
 			break
@@ -206,6 +213,9 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 	profile, load := &p.population.profiles[index], p.loads[index]
 	if !p.set.addsDiversity(profile.factors, s.required) || !s.hasCapacity(profile, load) && !s.ignoresCapacity {
 		return false
+	}
+	if p.isBaseline {
+		return p.scoreBaselineCandidate(s, index)
 	}
 	price := s.computePrice(profile, load)
 	isUnderLimit := price < overloadPrice

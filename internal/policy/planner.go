@@ -35,6 +35,7 @@ type Planner struct {
 	population *Population
 	random     *rand.Rand
 	shardCount int
+	isBaseline bool
 
 	loads []int64
 	// memberLoad is the total load of the members. It lags changes of membership by up to loadRecountInterval.
@@ -63,6 +64,7 @@ func NewPlanner(population *Population, seed uint64, shardCount int) *Planner {
 		population: population,
 		random:     rand.New(rand.NewPCG(seed, 0x706c_616e)),
 		shardCount: max(shardCount, 1),
+		isBaseline: population.settings.isBaseline(),
 	}
 }
 

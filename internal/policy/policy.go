@@ -29,15 +29,15 @@ type Settings struct {
 	Floor int
 	// DepartureTimeout is the observed offline time after which a peer's copies stop counting toward Target+Spare.
 	DepartureTimeout time.Duration
-	// Name selects the policy. "" means "holdfast".
+	// Name is one of ListNames. "" means NameHoldfast.
 	Name string
 }
 
 // Validate returns an error that names the first setting that is out of range.
 func (s Settings) Validate() error {
 	switch {
-	case s.Name != "" && s.Name != "holdfast":
-		return fmt.Errorf("policy is %q; expected \"holdfast\"", s.Name)
+	case s.Name != "" && !slices.Contains(ListNames(), s.Name):
+		return fmt.Errorf("policy is %q; expected one of %q", s.Name, ListNames())
 	case s.Target < RequiredGroupCount:
 		return fmt.Errorf("target is %d; expected at least %d", s.Target, RequiredGroupCount)
 	case s.Spare < 0:

@@ -81,13 +81,17 @@ type pendingRepair struct {
 // have not expired above Target+Spare, and takes the last spare slot only if one copy is reachable.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
+	assessVolume := p.assessVolume
+	if p.isBaseline {
+		transferLimit, assessVolume = math.MaxInt, p.assessBaselineVolume
+	}
 	if len(volumes) == 0 || p.transferCount >= transferLimit {
 		return nil
 	}
 	p.syncPopulation()
 	p.repairs = p.repairs[:0]
 	for index := range volumes {
-		if repair, isDue := p.assessVolume(&volumes[index]); isDue {
+		if repair, isDue := assessVolume(&volumes[index]); isDue {
 			repair.volumeIndex = index
 			p.repairs = append(p.repairs, repair)
 		}
@@ -134,6 +138,27 @@ func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
 	source.outgoingCount = max(source.outgoingCount+delta, 0)
 	destination.incomingCount = max(destination.incomingCount+delta, 0)
 	p.transferCount = max(p.transferCount+int(delta), 0)
+}
+
+// countStates returns the numbers of reachable peers, and of peers that have not expired.
+func (p *Population) countStates(peers []PeerIndex) (reachableCount, unexpiredCount int) {
+	for _, index := range peers {
+		state := p.Classify(index)
+		if state.IsReachable() {
+			reachableCount++
+		}
+		if state != StateExpired {
+			unexpiredCount++
+		}
+	}
+	return reachableCount, unexpiredCount
+}
+
+// countSlots returns the number of the volume's slots that are occupied.
+func (p *Population) countSlots(volume *Volume) int {
+	_, holderCount := p.countStates(volume.Holders)
+	_, partialCount := p.countStates(volume.PartialHolders)
+	return holderCount + partialCount
 }
 
 // assessVolume returns the volume's risk, and whether it should be repaired now.

@@ -26,6 +26,7 @@ func NewRootCommand() *cobra.Command {
 		newLoadCommand(),
 		newMergeCommand(),
 		newReplayCommand(),
+		newSimulateCommand(),
 		newTraceCommand(),
 		newUsageCommand(),
 	)

@@ -1,0 +1,155 @@
+package simulate
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/policy"
+)
+
+type transfer struct {
+	plan policy.Transfer
+	// source starts as plan.Source, and is replaced if that departs.
+	source         policy.PeerIndex
+	remainingBytes float64
+}
+
+type rejoiningHolder struct {
+	volumeID int32
+	peer     policy.PeerIndex
+}
+
+// startRepairs presents the queued volumes to the policy, and starts the transfers that it returns.
+func (h *shard) startRepairs() {
+	s := h.simulation
+	h.candidates = h.candidates[:0]
+	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool {
+		counters := &h.counters[id]
+		if counters.reachableCount >= h.stopAt {
+			counters.isQueued = false
+			return true
+		}
+		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay {
+			h.candidates = append(h.candidates, policy.Volume{
+				ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders, BelowFloorSince: v.belowFloorSince,
+			})
+		}
+		return false
+	})
+	planRepairs := h.planner.PlanRepairs
+	if h.settings.Name == NameOracle {
+		planRepairs = h.planOracleRepairs
+	}
+	for _, plan := range planRepairs(h.candidates) {
+		id := int32(plan.VolumeID)
+		h.volumes[id].isTransferring = true
+		h.transfers = append(h.transfers, transfer{plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes)})
+		h.addLoad(plan.Destination, 1)
+		h.totals.startedRepairs++
+		if h.settings.Name == policy.NameTotalRecall {
+			h.forgetOfflineHolders(id)
+		}
+	}
+}
+
+func (h *shard) forgetOfflineHolders(id int32) {
+	for _, index := range slices.Clone(h.volumes[id].holders) {
+		if !h.simulation.peers[index].isSeenOnline {
+			h.removeHolder(id, index)
+		}
+	}
+}
+
+// completeTransfers adds the copies that the last step finished. It runs before that step's changes are applied,
+// when each of their destinations was online.
+func (h *shard) completeTransfers() {
+	h.transfers = slices.DeleteFunc(h.transfers, func(t transfer) bool {
+		if t.remainingBytes > 0 {
+			return false
+		}
+		id := int32(t.plan.VolumeID)
+		h.finishTransfer(t)
+		h.linkHolder(id, t.plan.Destination)
+		h.adjustOnlineCount(id, 1)
+		h.adjustReachableCount(id, 1)
+		h.totals.completedRepairs++
+		return true
+	})
+}
+
+func (h *shard) finishTransfer(t transfer) {
+	h.volumes[t.plan.VolumeID].isTransferring = false
+	if h.settings.Name != NameOracle {
+		h.planner.FinishTransfer(t.plan)
+	}
+}
+
+// cancelTransfers ends the transfers whose volume needs no repair any more, whose destination has departed, or for
+// which no source is left. Their bytes remain counted.
+func (h *shard) cancelTransfers() {
+	peers := h.simulation.peers
+	for index := range h.transfers {
+		if t := &h.transfers[index]; !peers[t.source].isSeenOnline {
+			for _, holder := range h.volumes[t.plan.VolumeID].holders {
+				if peers[holder].isSeenOnline {
+					t.source = holder
+				}
+			}
+		}
+	}
+	h.transfers = slices.DeleteFunc(h.transfers, func(t transfer) bool {
+		if h.counters[t.plan.VolumeID].reachableCount < h.stopAt && peers[t.source].isSeenOnline && peers[t.plan.Destination].isSeenOnline {
+			return false
+		}
+		h.finishTransfer(t)
+		h.addLoad(t.plan.Destination, -1)
+		return true
+	})
+}
+
+// reconcileHolder handles the copies of a peer that has returned. The eager baseline discards those that it has replaced.
+func (h *shard) reconcileHolder(index policy.PeerIndex) {
+	for _, id := range slices.Clone(h.volumesByPeer[index]) {
+		if h.settings.Name == policy.NameEager && int(h.counters[id].reachableCount) > h.settings.Target {
+			h.removeHolder(id, index)
+		} else if h.settings.Spare != UnlimitedSpare {
+			h.rejoining = append(h.rejoining, rejoiningHolder{id, index})
+		}
+	}
+}
+
+// rejoinHolders readmits each returning holder for which a slot is free. It drops the others' copies after reading
+// the volume back from another holder, which counts as repair, or else leaves them over the limit.
+func (h *shard) rejoinHolders() {
+	s := h.simulation
+	h.rejoining = slices.DeleteFunc(h.rejoining, func(r rejoiningHolder) bool {
+		v := &h.volumes[r.volumeID]
+		switch {
+		case !slices.Contains(v.holders, r.peer) || s.population.Classify(r.peer) == policy.StateExpired:
+			return true
+		case v.isTransferring || !s.peers[r.peer].isSeenOnline:
+			return false
+		}
+		count := h.countCopies(r.volumeID)
+		if count-h.settings.Target <= h.settings.Spare {
+			return true
+		}
+		if h.counters[r.volumeID].reachableCount < 2 || h.countOtherGroups(v, r.peer) < policy.RequiredGroupCount {
+			h.overLimitVolumes[r.volumeID], h.maxCountedCopies = true, max(h.maxCountedCopies, count)
+			return false
+		}
+		h.totals.repairBytes += float64(s.options.VolumeBytes)
+		h.removeHolder(r.volumeID, r.peer)
+		return true
+	})
+}
+
+func (h *shard) countOtherGroups(v *volume, excluded policy.PeerIndex) int {
+	var factors []policy.Factors
+	for _, index := range v.holders {
+		if population := h.simulation.population; index != excluded && population.Classify(index) != policy.StateExpired {
+			factors = append(factors, population.GetFactors(index))
+		}
+	}
+	groupCount, _, _ := policy.CountSpread(factors)
+	return groupCount
+}

@@ -1,0 +1,87 @@
+package simulate
+
+import (
+	"fmt"
+	"io"
+	"strings"
+)
+
+// Report is the result of a simulation. docs/simulator.md defines its fields.
+type Report struct {
+	Policy      string  `json:"policy"`
+	Members     int     `json:"members"`
+	Days        float64 `json:"days"`
+	Shards      int     `json:"shards"`
+	Volumes     int     `json:"volumes"`
+	StoredBytes int64   `json:"stored_bytes"`
+
+	UnavailablePPM          float64 `json:"unavailable_ppm"`
+	WorstHourUnavailablePPM float64 `json:"worst_hour_unavailable_ppm"`
+	LostFiles               int64   `json:"lost_files"`
+	UploadsRefusedPercent   float64 `json:"uploads_refused_percent"`
+
+	RepairPercentPerDay      float64 `json:"repair_percent_per_day"`
+	PeakRepairPercentPerHour float64 `json:"peak_repair_percent_per_hour"`
+	EveningHour              int     `json:"evening_hour"`
+	EveningRepairPercent     float64 `json:"evening_repair_percent"`
+	RepairBytes              int64   `json:"repair_bytes"`
+	WrittenBytes             int64   `json:"written_bytes"`
+	StartedRepairs           int     `json:"started_repairs"`
+	CompletedRepairs         int     `json:"completed_repairs"`
+
+	CopiesWrittenPerFile float64 `json:"copies_written_per_file"`
+	MeanCountedCopies    float64 `json:"mean_counted_copies"`
+	MaxCountedCopies     int     `json:"max_counted_copies"`
+	OverLimitFiles       int64   `json:"over_limit_files"`
+
+	StablePeerStorageShare float64 `json:"stable_peer_storage_share"`
+	StablePeerReadShare    float64 `json:"stable_peer_read_share"`
+	ExcessReadShare        float64 `json:"excess_read_share"`
+	PeersOverQuota         int     `json:"peers_over_quota"`
+
+	Outages []OutageReport `json:"outages,omitempty"`
+	Hours   []HourReport   `json:"hours,omitempty"`
+}
+
+// HourReport describes one hour, numbered from the trace's start. Counts and shares are those at its end.
+type HourReport struct {
+	Hour               int     `json:"hour"`
+	OnlinePeers        int     `json:"online_peers"`
+	UnavailablePPM     float64 `json:"unavailable_ppm"`
+	RepairPercent      float64 `json:"repair_percent"`
+	BelowFloorPercent  float64 `json:"below_floor_percent"`
+	StableStorageShare float64 `json:"stable_storage_share"`
+}
+
+// OutageReport describes the duration of one injected outage.
+type OutageReport struct {
+	StartDay           float64 `json:"start_day"`
+	PeerCount          int     `json:"peer_count"`
+	UnavailablePPM     float64 `json:"unavailable_ppm"`
+	PeakUnavailablePPM float64 `json:"peak_unavailable_ppm"`
+	RepairPercent      float64 `json:"repair_percent"`
+	// RecoverySeconds is the time from the outage's start until at most 100 ppm of files stay unreachable. It equals
+	// the outage's length if only the peers' return achieves that.
+	RecoverySeconds float64 `json:"recovery_s"`
+}
+
+// WriteSummary writes the report without its hours.
+func (r *Report) WriteSummary(writer io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Policy %s, simulated: %d members, %.1f TB in %d volumes, %.1f days\n",
+		r.Policy, r.Members, float64(r.StoredBytes)/1e12, r.Volumes, r.Days)
+	fmt.Fprintf(&text, "Unreachable  %.2f ppm of file-time, %.0f ppm in the worst hour; %d files lost; %.2f%% of uploads refused\n",
+		r.UnavailablePPM, r.WorstHourUnavailablePPM, r.LostFiles, r.UploadsRefusedPercent)
+	fmt.Fprintf(&text, "Repair       %.2f%% of stored bytes per day, %.2f%% in the peak hour, %.2f%% per evening\n",
+		r.RepairPercentPerDay, r.PeakRepairPercentPerHour, r.EveningRepairPercent)
+	fmt.Fprintf(&text, "Copies       %.2f written per file, %.2f counted on average, %d at most; %d files over the limit\n",
+		r.CopiesWrittenPerFile, r.MeanCountedCopies, r.MaxCountedCopies, r.OverLimitFiles)
+	fmt.Fprintf(&text, "Stable 5%%    %.1f%% of bytes, %.1f%% of reads\n", 100*r.StablePeerStorageShare, 100*r.StablePeerReadShare)
+	fmt.Fprintf(&text, "Limits       %d peers over quota; %.2f%% of reads beyond an uplink\n", r.PeersOverQuota, 100*r.ExcessReadShare)
+	for _, outage := range r.Outages {
+		fmt.Fprintf(&text, "Outage       day %v, %d peers: %.0f ppm unreachable, %.0f ppm at the peak, %.1f%% repaired, recovered after %.0f s\n",
+			outage.StartDay, outage.PeerCount, outage.UnavailablePPM, outage.PeakUnavailablePPM, outage.RepairPercent, outage.RecoverySeconds)
+	}
+	_, err := io.WriteString(writer, text.String())
+	return err
+}

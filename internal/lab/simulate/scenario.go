@@ -1,0 +1,124 @@
+package simulate
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+)
+
+// LargestLabel selects the ISP or time zone that the most peers declare.
+const LargestLabel = "largest"
+
+// Scenario modifies a trace before it is simulated. Outages select peers by the trace's original labels.
+type Scenario struct {
+	// OutageISP or OutageTimeZone, a UTC offset in hours, selects the peers that lose their connections.
+	OutageISP, OutageTimeZone string
+	// An outage of OutageHours starts at each of OutageDays, which are days since the trace's start.
+	OutageDays  []float64
+	OutageHours float64
+	// StripLabels is the fraction of peers that declare nothing. CorruptLabels is the fraction that declare the labels
+	// of a random other peer.
+	StripLabels, CorruptLabels float64
+}
+
+func (s *Scenario) validate() error {
+	hasLabel := s.OutageISP != "" || s.OutageTimeZone != ""
+	switch {
+	case s.OutageISP != "" && s.OutageTimeZone != "":
+		return fmt.Errorf("outage ISP is %q and outage time zone is %q; expected only one", s.OutageISP, s.OutageTimeZone)
+	case hasLabel != (len(s.OutageDays) > 0):
+		return fmt.Errorf("outage days are %v; an outage needs both its days and an ISP or time zone", s.OutageDays)
+	case !(s.OutageHours > 0 && s.OutageHours <= 10_000):
+		return fmt.Errorf("outage hours is %v; expected more than 0 and at most 10000", s.OutageHours)
+	case !(s.StripLabels >= 0 && s.CorruptLabels >= 0 && s.StripLabels+s.CorruptLabels <= 1):
+		return fmt.Errorf("strip labels is %v and corrupt labels is %v; expected fractions whose sum is at most 1", s.StripLabels, s.CorruptLabels)
+	}
+	return nil
+}
+
+func (s *Scenario) getOutageLength() time.Duration { return convertDays(s.OutageHours / 24) }
+
+// apply returns the modified trace and the number of peers that the outages select.
+func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, error) {
+	for _, startDay := range s.OutageDays {
+		if !(startDay >= 0 && startDay < source.Duration.Hours()/24) {
+			return nil, 0, fmt.Errorf("outage day is %v; expected 0 to the trace's %.2f days", startDay, source.Duration.Hours()/24)
+		}
+	}
+	isSelected, err := s.buildSelector(source)
+	if err != nil {
+		return nil, 0, err
+	}
+	result, selectedCount := &trace.Trace{Peers: slices.Clone(source.Peers), Duration: source.Duration}, 0
+	random := rand.New(rand.NewPCG(seed, 0x6c61_6265))
+	for index := range result.Peers {
+		peer := &result.Peers[index]
+		if isSelected(peer) {
+			selectedCount++
+			for _, startDay := range s.OutageDays {
+				peer.Sessions = removeInterval(peer.Sessions, convertDays(startDay), convertDays(startDay)+s.getOutageLength())
+			}
+		}
+		switch draw := random.Float64(); {
+		case draw < s.StripLabels:
+			peer.ISP, peer.TimeZoneMinutes, peer.HasTimeZone = "", 0, false
+		case draw < s.StripLabels+s.CorruptLabels:
+			other := &source.Peers[random.IntN(len(source.Peers))]
+			peer.ISP, peer.TimeZoneMinutes, peer.HasTimeZone = other.ISP, other.TimeZoneMinutes, other.HasTimeZone
+		}
+	}
+	return result, selectedCount, nil
+}
+
+func (s *Scenario) buildSelector(source *trace.Trace) (func(*trace.Peer) bool, error) {
+	if len(s.OutageDays) == 0 {
+		return func(*trace.Peer) bool { return false }, nil
+	}
+	kind, label := "ISP", strings.ToLower(s.OutageISP)
+	getLabel := func(peer *trace.Peer) string { return strings.ToLower(peer.ISP) }
+	if s.OutageTimeZone != "" {
+		kind, label = "time zone", strings.ToLower(s.OutageTimeZone)
+		if hours, err := strconv.ParseFloat(label, 64); err == nil {
+			label = fmt.Sprintf("%.2f", hours)
+		}
+		getLabel = func(peer *trace.Peer) string {
+			if !peer.HasTimeZone {
+				return ""
+			}
+			return fmt.Sprintf("%.2f", float64(peer.TimeZoneMinutes)/60)
+		}
+	}
+	counts := map[string]int{}
+	for index := range source.Peers {
+		counts[getLabel(&source.Peers[index])]++
+	}
+	delete(counts, "")
+	if label == LargestLabel && len(counts) > 0 {
+		label = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
+	}
+	if counts[label] == 0 {
+		return nil, fmt.Errorf("outage %s is %q, which none of the trace's peers declares", kind, label)
+	}
+	return func(peer *trace.Peer) bool { return getLabel(peer) == label }, nil
+}
+
+// removeInterval returns the parts of sessions outside [start, end). A removed wipe applies to the next session.
+func removeInterval(sessions []trace.Session, start, end time.Duration) (result []trace.Session) {
+	isWipePending := false
+	for _, session := range sessions {
+		isWipePending = isWipePending || session.Wiped
+		for _, part := range []trace.Session{{Start: session.Start, End: min(session.End, start)}, {Start: max(session.Start, end), End: session.End}} {
+			if part.Start < part.End {
+				part.Wiped, isWipePending = isWipePending, false
+				result = append(result, part)
+			}
+		}
+	}
+	return result
+}

@@ -1,0 +1,222 @@
+package simulate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/policy"
+)
+
+// volume is one volume's record. Its counters are separate, because every arrival and departure updates them.
+type volume struct {
+	holders []policy.PeerIndex
+	// belowFloorSince is valid while the volume is in the shard's repair queue.
+	belowFloorSince time.Duration
+	isTransferring  bool
+}
+
+type volumeCounters struct {
+	// onlineCount is the true number of online holders, and reachableCount the number that the policy sees.
+	onlineCount, reachableCount int16
+	isQueued                    bool
+}
+
+type loadChange struct {
+	peer        policy.PeerIndex
+	volumeCount int32
+}
+
+// totals are sums since the first upload.
+type totals struct {
+	// These are integrals of numbers of volumes over seconds.
+	storedSeconds, unavailableSeconds float64
+	repairBytes                       float64
+	initialCopies, refusedVolumes     int
+	startedRepairs, completedRepairs  int
+}
+
+func (t *totals) add(other *totals) {
+	t.storedSeconds += other.storedSeconds
+	t.unavailableSeconds += other.unavailableSeconds
+	t.repairBytes += other.repairBytes
+	t.initialCopies += other.initialCopies
+	t.refusedVolumes += other.refusedVolumes
+	t.startedRepairs += other.startedRepairs
+	t.completedRepairs += other.completedRepairs
+}
+
+// shard does what a shard leader does, for volumes whose files all have the same holders.
+type shard struct {
+	simulation *simulation
+	index      int
+	planner    *policy.Planner
+	settings   policy.Settings
+	// A volume enters the repair queue below startBelow reachable copies, and leaves it at stopAt.
+	startBelow, stopAt int16
+
+	volumes       []volume
+	counters      []volumeCounters
+	volumesByPeer [][]int32
+	repairQueue   []int32
+	transfers     []transfer
+	rejoining     []rejoiningHolder
+	loadChanges   []loadChange
+
+	unavailableCount int
+	integratedUntil  time.Duration
+	maxCountedCopies int
+	// overLimitVolumes holds the volumes on which a returning holder could be neither readmitted nor dropped.
+	overLimitVolumes map[int32]bool
+	totals           totals
+
+	// These buffers are reused between steps.
+	candidates []policy.Volume
+	readSample []policy.PeerIndex
+}
+
+func newShard(s *simulation, index int) *shard {
+	shardCount := s.options.ShardCount
+	startBelow, stopAt := s.options.Settings.GetRepairRange()
+	return &shard{
+		simulation: s, index: index, settings: s.options.Settings, startBelow: int16(startBelow), stopAt: int16(stopAt),
+		planner:       policy.NewPlanner(s.population, s.options.Seed*uint64(shardCount)+uint64(index), shardCount),
+		volumesByPeer: make([][]int32, len(s.peers)), overLimitVolumes: map[int32]bool{}, integratedUntil: s.start,
+	}
+}
+
+func (h *shard) runStep() {
+	s := h.simulation
+	h.completeTransfers()
+	for _, current := range s.trueChanges {
+		h.applyTrueChange(current)
+	}
+	h.integrate(s.now)
+	for _, current := range s.seenChanges {
+		h.applySeenChange(current)
+	}
+	for _, current := range s.trueChanges {
+		if current.isWiped {
+			h.removeWipedHolder(current.peer)
+		}
+	}
+	for _, current := range s.seenChanges {
+		if current.isOnline && (current.wasExpired || h.settings.Name == policy.NameEager) {
+			h.reconcileHolder(current.peer)
+		}
+	}
+	h.cancelTransfers()
+	h.rejoinHolders()
+	h.uploadVolumes()
+	h.startRepairs()
+}
+
+func (h *shard) integrate(now time.Duration) {
+	seconds := (now - h.integratedUntil).Seconds()
+	h.totals.storedSeconds += seconds * float64(len(h.volumes))
+	h.totals.unavailableSeconds += seconds * float64(h.unavailableCount)
+	h.integratedUntil = now
+}
+
+func (h *shard) applyTrueChange(current change) {
+	h.integrate(current.time)
+	delta := int16(-1)
+	if current.isOnline {
+		delta = 1
+	}
+	for _, id := range h.volumesByPeer[current.peer] {
+		h.adjustOnlineCount(id, delta)
+	}
+}
+
+func (h *shard) adjustOnlineCount(id int32, delta int16) {
+	counters := &h.counters[id]
+	if counters.onlineCount == 0 {
+		h.unavailableCount--
+	}
+	if counters.onlineCount += delta; counters.onlineCount == 0 {
+		h.unavailableCount++
+	}
+}
+
+func (h *shard) applySeenChange(current change) {
+	delta := int16(-1)
+	if current.isOnline {
+		delta = 1
+	}
+	for _, id := range h.volumesByPeer[current.peer] {
+		h.adjustReachableCount(id, delta)
+	}
+}
+
+func (h *shard) adjustReachableCount(id int32, delta int16) {
+	counters := &h.counters[id]
+	if counters.reachableCount += delta; counters.reachableCount < h.startBelow && !counters.isQueued {
+		counters.isQueued, h.volumes[id].belowFloorSince = true, h.simulation.now
+		h.repairQueue = append(h.repairQueue, id)
+	}
+}
+
+func (h *shard) addLoad(index policy.PeerIndex, volumeCount int32) {
+	h.planner.AddLoad(index, int64(volumeCount)*h.simulation.options.VolumeBytes)
+	h.loadChanges = append(h.loadChanges, loadChange{index, volumeCount})
+}
+
+func (h *shard) linkHolder(id int32, index policy.PeerIndex) {
+	h.volumes[id].holders = append(h.volumes[id].holders, index)
+	h.volumesByPeer[index] = append(h.volumesByPeer[index], id)
+}
+
+func (h *shard) removeHolder(id int32, index policy.PeerIndex) {
+	h.volumes[id].holders = slices.DeleteFunc(h.volumes[id].holders, func(other policy.PeerIndex) bool { return other == index })
+	h.volumesByPeer[index] = slices.DeleteFunc(h.volumesByPeer[index], func(other int32) bool { return other == id })
+	h.addLoad(index, -1)
+	p := &h.simulation.peers[index]
+	if p.isOnline {
+		h.adjustOnlineCount(id, -1)
+	}
+	if p.isSeenOnline {
+		h.adjustReachableCount(id, -1)
+	}
+}
+
+func (h *shard) removeWipedHolder(index policy.PeerIndex) {
+	for _, id := range slices.Clone(h.volumesByPeer[index]) {
+		h.removeHolder(id, index)
+	}
+}
+
+// uploadVolumes creates this shard's part of the volumes that are due. A refused volume is not retried.
+func (h *shard) uploadVolumes() {
+	s := h.simulation
+	dueCount := (s.countDueVolumes() + len(s.shards) - 1 - h.index) / len(s.shards)
+	for len(h.volumes)+h.totals.refusedVolumes < dueCount {
+		holders, err := h.planner.SelectHolders(s.options.VolumeBytes)
+		if err != nil {
+			h.totals.refusedVolumes++
+			continue
+		}
+		id := int32(len(h.volumes))
+		h.volumes, h.counters = append(h.volumes, volume{}), append(h.counters, volumeCounters{})
+		h.unavailableCount++
+		for _, index := range holders {
+			h.linkHolder(id, index)
+			h.addLoad(index, 1)
+			if s.peers[index].isOnline {
+				h.adjustOnlineCount(id, 1)
+			}
+		}
+		h.adjustReachableCount(id, int16(len(holders)))
+		h.totals.initialCopies += len(holders)
+		h.maxCountedCopies = max(h.maxCountedCopies, len(holders))
+	}
+}
+
+// countCopies returns the number of the volume's copies on online and departed peers.
+func (h *shard) countCopies(id int32) (count int) {
+	for _, index := range h.volumes[id].holders {
+		if h.simulation.population.Classify(index) != policy.StateExpired {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,265 @@
+package simulate
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+)
+
+const (
+	// The archive uploads fillShare of its bytes during the fill, and the rest evenly until the trace ends. The fill
+	// lasts maxFillDuration, or a quarter of the time after the warm-up if that is shorter.
+	fillShare       = 0.9
+	maxFillDuration = 7 * day
+	// A peer stops accepting when it has no capacity for reserveVolumes more volumes.
+	reserveVolumes = 4
+	// minRepairShare is the share of a saturated uplink that is idle between bursts of reads.
+	minRepairShare = 0.02
+)
+
+// peer is a peer's true state. Shards only read it.
+type peer struct {
+	// onlineUntil is the end of the current session, or of the last one.
+	onlineUntil time.Duration
+	// uplink and readRate are in bytes per second.
+	uplink, readRate float64
+	// usedBytes includes staged transfers.
+	usedBytes     int64
+	nextSession   int32
+	outgoingCount int32
+	isOnline      bool
+	isSeenOnline  bool
+	isStable      bool
+	exceededQuota bool
+}
+
+// change is a transition of a peer, either a true one or one that the policy has observed.
+type change struct {
+	time                time.Duration
+	peer                policy.PeerIndex
+	isOnline            bool
+	isWiped, wasExpired bool
+}
+
+type simulation struct {
+	options    Options
+	trace      *trace.Trace
+	population *policy.Population
+	peers      []peer
+	shards     []*shard
+	random     *rand.Rand
+
+	// Uploads begin at start. All times are whole hours.
+	start, fillEnd, end time.Duration
+	now                 time.Duration
+	memberCount         int
+	finalVolumeCount    int
+
+	events []trace.Event
+	// undetected holds the departures that the policy has yet to observe, in order of time.
+	undetected []change
+	// trueChanges and seenChanges are those of the current step.
+	trueChanges, seenChanges []change
+
+	recorder recorder
+}
+
+// Run simulates the trace. It returns early only if ctx ends.
+func Run(ctx context.Context, source *trace.Trace, options Options) (*Report, error) {
+	s, err := newSimulation(source, options)
+	if err != nil {
+		return nil, err
+	}
+	for s.now < s.end {
+		s.runStep()
+		if s.now%time.Hour != 0 {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if s.now%(10*day) == 0 {
+			options.Logger.Info("simulating", "day", int(s.now/day), "days", int(s.end/day))
+		}
+	}
+	return s.buildReport(), nil
+}
+
+func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	modified, outagePeerCount, err := options.Scenario.apply(source, options.Seed)
+	if err != nil {
+		return nil, err
+	}
+	s := &simulation{
+		options: options, trace: modified, population: policy.NewPopulation(options.getPolicySettings()),
+		random: rand.New(rand.NewPCG(options.Seed, 0x7265_6164)), memberCount: countMembers(source),
+		// The last sessions of a recorded trace end with its last probe round, which is not a departure.
+		start: convertDays(options.WarmupDays).Round(time.Hour), end: (source.Duration - time.Hour).Truncate(time.Hour),
+	}
+	if s.end-s.start < 2*time.Hour {
+		return nil, fmt.Errorf("warm-up days is %v; expected at least 3 hours less than the trace's %.2f days", options.WarmupDays, source.Duration.Hours()/24)
+	}
+	s.fillEnd = s.start + max(min(maxFillDuration, (s.end-s.start)/4).Truncate(time.Hour), time.Hour)
+	volumeCount := math.Ceil(float64(s.memberCount) * float64(options.BytesPerPeer) / float64(options.VolumeBytes))
+	if volumeCount > maxVolumeCount {
+		return nil, fmt.Errorf("%d members of %d bytes need %.0f volumes; expected at most %d", s.memberCount, options.BytesPerPeer, volumeCount, maxVolumeCount)
+	}
+	s.finalVolumeCount, s.events = int(volumeCount), modified.ListEvents()
+	for _, p := range modified.Peers {
+		s.population.AddPeer(policy.PeerSpec{
+			TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP,
+			CapacityBytes: p.CapacityBytes, UplinkBytesPerSecond: p.UplinkBytesPerSecond,
+		})
+		s.peers = append(s.peers, peer{uplink: float64(max(p.UplinkBytesPerSecond, 1))})
+	}
+	if options.ShardCount == 0 {
+		s.options.ShardCount = min(max(s.memberCount/1000, 4), 32)
+	}
+	for index := range s.options.ShardCount {
+		s.shards = append(s.shards, newShard(s, index))
+	}
+	s.markStablePeers()
+	s.prepareOutageReports(outagePeerCount)
+	return s, nil
+}
+
+// countMembers returns the largest number of peers that are between their first and last sessions at one time.
+func countMembers(source *trace.Trace) (largest int) {
+	var starts, ends []time.Duration
+	for _, p := range source.Peers {
+		if len(p.Sessions) > 0 {
+			starts, ends = append(starts, p.Sessions[0].Start), append(ends, p.Sessions[len(p.Sessions)-1].End)
+		}
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	for index, start := range starts {
+		endedCount, _ := slices.BinarySearch(ends, start+1)
+		largest = max(largest, index+1-endedCount)
+	}
+	return largest
+}
+
+// runStep advances by one step, lets each shard react, and then runs the transfers through the next step.
+func (s *simulation) runStep() {
+	s.now += s.options.Step
+	s.applyEvents()
+	if s.now <= s.start {
+		return
+	}
+	s.runShards((*shard).runStep)
+	s.mergeLoads()
+	s.recordStep()
+	if s.now%time.Hour == 0 {
+		s.sampleReads()
+		s.recordHour()
+	}
+	s.advanceTransfers()
+}
+
+// runShards calls function for every shard, and returns when all calls have returned.
+func (s *simulation) runShards(function func(*shard)) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		for _, current := range s.shards {
+			function(current)
+		}
+		return
+	}
+	var group sync.WaitGroup
+	for _, current := range s.shards[1:] {
+		group.Go(func() { function(current) })
+	}
+	function(s.shards[0])
+	group.Wait()
+}
+
+// applyEvents applies the trace up to now to the peers and to the policy's population.
+func (s *simulation) applyEvents() {
+	s.trueChanges, s.seenChanges = s.trueChanges[:0], s.seenChanges[:0]
+	for ; len(s.events) > 0 && s.events[0].Time <= s.now; s.events = s.events[1:] {
+		event := s.events[0]
+		s.detectDepartures(event.Time)
+		p, current := &s.peers[event.Peer], change{time: event.Time, peer: policy.PeerIndex(event.Peer), isOnline: event.Online, isWiped: event.Wiped}
+		p.isOnline, s.trueChanges = event.Online, append(s.trueChanges, current)
+		if !event.Online {
+			s.undetected = append(s.undetected, current)
+			continue
+		}
+		p.onlineUntil = s.trace.Peers[event.Peer].Sessions[p.nextSession].End
+		p.nextSession++
+		if !p.isSeenOnline {
+			s.population.Advance(event.Time)
+			current.wasExpired = s.population.Classify(current.peer) == policy.StateExpired
+			s.population.Observe(current.peer, policy.Online, event.Time)
+			p.isSeenOnline, s.seenChanges = true, append(s.seenChanges, current)
+		}
+	}
+	s.detectDepartures(s.now)
+	s.population.Advance(s.now)
+}
+
+// detectDepartures reports to the policy each absence that has lasted for the detection delay by now.
+func (s *simulation) detectDepartures(now time.Duration) {
+	for ; len(s.undetected) > 0 && s.undetected[0].time+s.options.DetectionDelay <= now; s.undetected = s.undetected[1:] {
+		departure := s.undetected[0]
+		if p := &s.peers[departure.peer]; !p.isOnline && p.onlineUntil == departure.time {
+			s.population.Observe(departure.peer, policy.Offline, departure.time+s.options.DetectionDelay)
+			p.isSeenOnline, s.seenChanges = false, append(s.seenChanges, departure)
+		}
+	}
+}
+
+// countDueVolumes returns the number of volumes that clients have tried to upload by now.
+func (s *simulation) countDueVolumes() int {
+	share := fillShare * min(float64(s.now-s.start)/float64(s.fillEnd-s.start), 1)
+	share += (1 - fillShare) * max(float64(s.now-s.fillEnd), 0) / float64(s.end-s.fillEnd)
+	return int(math.Round(share * float64(s.finalVolumeCount)))
+}
+
+// mergeLoads applies the shards' writes and removals to the disks. A peer that is nearly full stops accepting.
+func (s *simulation) mergeLoads() {
+	volumeBytes := s.options.VolumeBytes
+	for _, current := range s.shards {
+		for _, load := range current.loadChanges {
+			p, capacity := &s.peers[load.peer], s.trace.Peers[load.peer].CapacityBytes
+			p.usedBytes += int64(load.volumeCount) * volumeBytes
+			if capacity > 0 {
+				p.exceededQuota = p.exceededQuota || p.usedBytes > capacity
+				s.population.SetAccepting(load.peer, p.usedBytes+min(reserveVolumes*volumeBytes, max(capacity/4, volumeBytes)) <= capacity)
+			}
+		}
+		current.loadChanges = current.loadChanges[:0]
+	}
+}
+
+// advanceTransfers runs the transfers until the next step. Those from one source share what reads leave of its uplink.
+func (s *simulation) advanceTransfers() {
+	visitTransfers := func(visit func(*shard, *transfer)) {
+		for _, current := range s.shards {
+			for index := range current.transfers {
+				visit(current, &current.transfers[index])
+			}
+		}
+	}
+	visitTransfers(func(_ *shard, t *transfer) { s.peers[t.source].outgoingCount++ })
+	visitTransfers(func(owner *shard, t *transfer) {
+		source := &s.peers[t.source]
+		rate := max(source.uplink-source.readRate, minRepairShare*source.uplink) / float64(source.outgoingCount)
+		end := min(s.now+s.options.Step, source.onlineUntil, s.peers[t.plan.Destination].onlineUntil)
+		sentBytes := min(rate*max(end-s.now, 0).Seconds(), t.remainingBytes)
+		t.remainingBytes -= sentBytes
+		owner.totals.repairBytes += sentBytes
+	})
+	visitTransfers(func(_ *shard, t *transfer) { s.peers[t.source].outgoingCount = 0 })
+}
