@@ -47,6 +47,7 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 	}
 	previous := state.Peer
 	state.Peer = peer
+	m.recordDeparture(&previous, state)
 	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID || previous.InventoryVersion != peer.InventoryVersion {
 		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
 		m.queueInventory(state)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/changeset"
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -111,6 +110,7 @@ type maintenance struct {
 	auditQueue     map[holderKey]struct{}
 	releases       releaseTable
 	totals         totals
+	departures     departureMeter
 }
 
 func newMaintenance(leader *Leader) *maintenance {
@@ -160,16 +160,7 @@ func (m *maintenance) run(ctx context.Context) {
 
 // synchronize returns once the status reflects the changes published so far.
 func (m *maintenance) synchronize(ctx context.Context) error {
-	done := make(chan struct{})
-	select {
-	case m.events <- func() { m.applyChanges(); close(done) }:
-		<-done
-		return nil
-	case <-m.stopped:
-		return link.Errorf(link.CodeNotLeader, "this replica stopped leading the shard")
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return m.inspectState(ctx, m.applyChanges)
 }
 
 // startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
