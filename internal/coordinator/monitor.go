@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The dashboard aggregates on gateways. A coordinator only copies pages, whose size bounds how long it holds a lock.
+const (
+	rosterPageRows    = 4096
+	rosterRowsPerLock = 256
+	historyPageBytes  = 1 << 20
+)
+
+var peerStateNames = map[policy.State]string{
+	policy.StateOnline: "online", policy.StateDeparted: "departed", policy.StateExpired: "expired", policy.StateUnknown: "unknown",
+}
+
+func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
+	wire.ReadRosterPage.Handle(mux, c.readRosterPage)
+	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
+	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)
+}
+
+func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {
+	c.mutex.RLock()
+	current := c.roster
+	c.mutex.RUnlock()
+	if current == nil {
+		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its roster yet", c.config.AdvertiseAddress)
+	}
+	page := &wire.RosterPage{HasMore: true}
+	for page.HasMore && len(page.Rows) < rosterPageRows {
+		current.Read(func(table *roster.Table) {
+			peers := table.Peers[min(int(request.StartIndex)+len(page.Rows), len(table.Peers)):]
+			page.HasMore, page.PolicyMs = len(peers) > rosterRowsPerLock, table.Now.Milliseconds()
+			for _, peer := range peers[:min(len(peers), rosterRowsPerLock)] {
+				page.Rows = append(page.Rows, &wire.RosterRow{
+					PeerId: peer.ID, Spec: peer.Spec, State: peerStateNames[peer.State],
+					ChurnGroup: table.Population.GetGroupName(peer.Index), Availability: float32(table.Population.GetAvailability(peer.Index)),
+				})
+			}
+		})
+	}
+	return page, nil
+}
+
+func (c *coordinator) readHistoryPage(_ context.Context, request *wire.HistoryPageRequest) (page *wire.HistoryPage, err error) {
+	// The state is read first, so that the observations are at least as new as its last observation time.
+	group, root := c.getRoot()
+	if root.Directory == nil {
+		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has no uptime history yet", c.config.AdvertiseAddress)
+	}
+	err = group.View(func(reader pebble.Reader) (err error) {
+		page, err = catalog.ReadHistoryPage(reader, request.Cursor, historyPageBytes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	page.Epoch, page.HistoryVersion, page.LastObservationMs = root.Directory.Epoch, root.Meta.HistoryVersion, root.Meta.LastObservationMs
+	return page, nil
+}
