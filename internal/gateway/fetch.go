@@ -279,6 +279,7 @@ func (g *Gateway) runAttempt(ctx context.Context, a *attempt, request *wire.Read
 	switch {
 	case a.err == nil:
 		g.metrics.fetchSuccesses.Inc()
+		a.peer.reads.addFetch(len(a.payload))
 		g.metrics.fetchedBytes.Add(float64(len(a.payload)))
 		g.scheduler.fetchTail.addSample(elapsed - a.transferTime)
 		a.peer.recordResult(now, nil)

@@ -130,6 +130,7 @@ func (s *scheduler) trySpendHedgeTokens() bool {
 type peerState struct {
 	scheduler *scheduler
 	id        uint64
+	reads     readTally
 
 	mutex            sync.Mutex
 	outstandingBytes int64
