@@ -1,0 +1,42 @@
+// Element construction and number formats. Strings always become text nodes, never markup.
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity));
+  return element;
+}
+
+export const createHTML = (tag, attributes, ...children) => fillElement(document.createElement(tag), attributes, children);
+export const createSVG = (tag, attributes, ...children) =>
+  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+export const createNote = (text) => createHTML("p", { class: "note" }, text);
+export const createEmpty = (text, tone = "") => createHTML("p", { class: `empty ${tone}` }, text);
+export const createSwatch = (tone) => createHTML("span", { class: `swatch ${tone}` });
+export const createLegend = (series) =>
+  createHTML("div", { class: "legend" }, series.map(({ name, tone }) => createHTML("span", { title: name }, createSwatch(tone), name)));
+
+export function createTable(headings, rows) {
+  const header = createHTML("tr", {}, headings.map((heading) => createHTML("th", { scope: "col" }, heading)));
+  return createHTML("table", {}, createHTML("thead", {}, header), createHTML("tbody", {}, rows));
+}
+
+export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
+export const formatCount = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+export const formatCompact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+export const formatQuantity = (count, noun, plural = `${noun}s`) => `${formatCount(count)} ${count === 1 ? noun : plural}`;
+
+export function formatBytes(bytes) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
+  const rounded = Number(Math.round(bytes).toPrecision(3));
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(1, Math.abs(rounded))) / 3), units.length - 1);
+  return `${rounded / 1000 ** exponent} ${units[exponent]}`;
+}
+
+const dateFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", day: "numeric" });
+export const formatDate = (seconds) => dateFormat.format(1000 * seconds);
+export const formatClock = (seconds) => new Date(1000 * seconds).toISOString().slice(11, 16);
+export const formatTime = (seconds) => `${formatDate(seconds)}, ${formatClock(seconds)} UTC`;

@@ -1,0 +1,156 @@
+// Each render function turns an API response into a panel's elements.
+import { drawBarChart, drawHeatMap, drawTimeChart } from "./charts.js";
+import {
+  createEmpty, createHTML, createLegend, createNote, createSwatch, createTable, formatBytes, formatCompact, formatCount,
+  formatPercent, formatQuantity, sumValues,
+} from "./dom.js";
+
+const lowCapacityDays = 30;
+const isCatalogDown = (overview) => overview.missing_shards?.length === overview.shard_count;
+const getRiskTone = (overview) => (overview.files_by_reachable_copies[0] ? "critical" : overview.files_at_risk ? "warning" : "");
+const createMissingCatalog = () => createEmpty("No catalog shard answered.", "critical");
+
+// Returns the worst condition as [tone, text].
+export function assessHealth(overview) {
+  const unreachableCount = overview.files_by_reachable_copies[0];
+  const { missing_shards: shards, missing_gateways: gateways } = overview;
+  if (shards) return ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`];
+  if (unreachableCount) return ["critical", `${formatQuantity(unreachableCount, "file")} unreachable`];
+  if (!overview.accepting_uploads) return ["critical", "Uploads refused: fewer than 3 churn groups are online"];
+  if (overview.files_at_risk) return ["warning", `All files readable, ${formatCount(overview.files_at_risk)} at risk`];
+  if (gateways) return ["warning", `No answer from gateway ${gateways.join(", ")}; read counts are partial`];
+  if (overview.over_limit_files) return ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`];
+  if ((overview.capacity.days_left ?? Infinity) < lowCapacityDays) return ["warning", "Capacity is running low"];
+  return ["good", "Healthy: all files readable, uploads accepted"];
+}
+
+const createTile = (label, value, detail, tone = "") =>
+  createHTML("div", { class: `card ${tone}` }, createNote(label), createHTML("strong", {}, value), createNote(detail));
+
+function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, free_bytes: freeBytes }) {
+  const free = `${formatBytes(freeBytes)} free`;
+  if (growth === null) return createTile("Capacity left", "–", `${free}; growth not measured yet`);
+  if (days === null) return createTile("Capacity left", "Not growing", free);
+  const value = days > 3650 ? "10+ years" : formatQuantity(Math.floor(days), "day");
+  return createTile("Capacity left", value, `${free}, +${formatBytes(growth)} a day`, days < lowCapacityDays ? "warning" : "");
+}
+
+export function renderTiles(overview, repair) {
+  const states = overview.peers_by_state;
+  const absent = ["departed", "expired", "unknown"].filter((state) => states[state]).map((state) => `${formatCount(states[state])} ${state}`);
+  const tiles = [createTile("Peers online", formatCount(states.online), [`of ${formatCount(overview.peer_count)}`, ...absent].join(" · "))];
+  if (isCatalogDown(overview)) return [tiles, createTile("Files", "–", "No catalog shard answered")];
+  tiles.push(
+    createTile("Files", formatCount(overview.file_count), `${formatBytes(overview.file_bytes)}; ${formatBytes(overview.capacity.stored_bytes)} with copies`),
+    createTile("Files at risk", formatCount(overview.files_at_risk), `${formatCount(overview.files_by_reachable_copies[0])} unreachable`, getRiskTone(overview)));
+  if (repair?.repair_bytes.length) {
+    const repairBytes = sumValues(repair.repair_bytes), eagerBytes = sumValues(repair.eager_bytes);
+    const hours = (repair.end_seconds - repair.start_seconds) / 3600;
+    const span = hours > 48 ? `${Math.round(hours / 24)} days` : hours >= 1 ? `${Math.round(hours)} h` : `${Math.ceil(60 * hours)} min`;
+    tiles.push(
+      createTile(`Repair traffic, last ${span}`, formatBytes(repairBytes), `${formatQuantity(overview.active_transfers, "transfer")} running`),
+      createTile(`Copying avoided, last ${span}`, formatBytes(eagerBytes - repairBytes),
+        eagerBytes ? `of ${formatBytes(eagerBytes)} for eager repair` : "No holder has departed"));
+  } else {
+    tiles.push(["Repair traffic", "Copying avoided"].map((label) => createTile(label, "–", "Not sampled yet")));
+  }
+  return [tiles, createCapacityTile(overview.capacity)];
+}
+
+export function renderOnline(width, chart) {
+  if (!chart.other.length) return createEmpty("No uptime history yet. It starts when the first peer connects.");
+  const series = chart.groups.map((group, index) => ({ ...group, tone: `series-${index}` }));
+  if (chart.other_group_count) series.push({ name: formatQuantity(chart.other_group_count, "other group"), tone: "neutral", values: chart.other });
+  if (chart.unknown.some((value) => value > 0.05)) series.push({ name: "Not observed", tone: "unknown", values: chart.unknown });
+  return [drawTimeChart({ width, height: 200, label: "Peers online over time", format: formatCount }, chart, series), createLegend(series)];
+}
+
+export function renderCopies(width, overview) {
+  if (isCatalogDown(overview)) return createMissingCatalog();
+  if (!overview.file_count) return createEmpty("No files are stored yet.");
+  const categories = overview.files_by_reachable_copies.map((value, copyCount) => ({
+    label: String(copyCount),
+    bars: [{
+      value, tone: copyCount === 0 ? "critical" : copyCount < overview.floor ? "warning" : "accent",
+      title: `${formatQuantity(value, "file")} with ${formatQuantity(copyCount, "reachable copy", "reachable copies")}`,
+    }],
+  }));
+  return [
+    drawBarChart({ width, height: 200, label: "Files by reachable copies", format: formatCompact }, categories),
+    createLegend([{ name: "Unreachable", tone: "critical" }, { name: `Below floor (${overview.floor})`, tone: "warning" }, { name: "At or above floor", tone: "accent" }]),
+  ];
+}
+
+export function renderRepair(width, chart) {
+  if (!chart.repair_bytes.length) return createEmpty("This gateway samples repair traffic every five minutes, and has no interval yet.");
+  const series = [{ name: "Copied by repair", tone: "blue", values: chart.repair_bytes }, { name: "Eager repair (estimate)", tone: "neutral", values: chart.eager_bytes }];
+  const step = chart.step_seconds < 3600 ? `${chart.step_seconds / 60} min` : `${chart.step_seconds / 3600} h`;
+  return [
+    series.map((entry) => drawTimeChart({ width, height: 88, label: entry.name, format: formatBytes, hasBars: true }, chart, [entry])),
+    createLegend(series), createNote(`Bytes per ${step}. Eager repair replaces every departed copy at once.`),
+  ];
+}
+
+export function renderLoad(width, overview) {
+  if (isCatalogDown(overview)) return createMissingCatalog();
+  const classes = overview.stability;
+  if (!classes.some((entry) => entry.peer_count)) return createEmpty("No peers are active.");
+  const series = [
+    { name: "Peers", tone: "neutral", key: "peer_count", format: formatCount },
+    { name: "Stored bytes", tone: "accent", key: "stored_bytes", format: formatBytes },
+    { name: "Reads served", tone: "blue", key: "read_count", format: formatCount },
+  ];
+  const categories = classes.map((entry, index) => ({
+    label: `${(100 * index) / classes.length}–${(100 * (index + 1)) / classes.length}%`,
+    bars: series.map(({ name, tone, key, format }) => {
+      const share = entry[key] / (sumValues(classes.map((other) => other[key])) || 1);
+      return { tone, value: 100 * share, title: `${name}: ${format(entry[key])} (${formatPercent(share)})` };
+    }),
+  }));
+  return [
+    drawBarChart({ width, height: 176, label: "Load by peer availability", format: (value) => `${Math.round(value)}%` }, categories),
+    createLegend(series), createNote("Share of each total, by forecast time online."),
+  ];
+}
+
+const createPeerLink = (peer, selectPeer, ...prefix) =>
+  createHTML("button", { class: "link", title: `${peer.name} (${peer.state})`, click: () => selectPeer(peer.peer_id) }, prefix, peer.name);
+const createRow = (attributes, cells) => createHTML("tr", attributes, cells.map((cell) => createHTML("td", {}, cell)));
+
+export function renderRisks(overview, selectPeer) {
+  if (isCatalogDown(overview)) return createMissingCatalog();
+  if (!overview.volumes_at_risk.length) {
+    if (overview.missing_shards) return createEmpty("None in the shards that answered.");
+    return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
+  }
+  const rows = overview.volumes_at_risk.map((volume) => createRow({ title: `Volume ${volume.volume_id}` }, [
+    formatCount(volume.file_count),
+    [createSwatch(volume.reachable_copies ? "warning" : "critical"), `${volume.reachable_copies} of ${volume.holders.length}`],
+    volume.holders.filter((peer) => peer.state !== "online").map((peer) => createPeerLink(peer, selectPeer)),
+  ]));
+  const listedCount = sumValues(overview.volumes_at_risk.map((volume) => volume.file_count));
+  return [
+    createHTML("div", { class: "scroll" }, createTable(["Files", "Reachable", "Absent holders"], rows)),
+    createNote(`One row per volume, worst first: ${formatCount(listedCount)} of ${formatQuantity(Math.max(listedCount, overview.files_at_risk), "file")} below floor.`),
+  ];
+}
+
+export function renderPeers(page, selectedID, selectPeer) {
+  if (!page.peers.length) return createEmpty("No peers match.");
+  return createTable(["Name", "State", "Churn group", "Availability", "Stored", "Quota", "Reads"], page.peers.map((peer) =>
+    createRow({ class: peer.peer_id === selectedID ? "selected" : "" }, [
+      createPeerLink(peer, selectPeer), [createSwatch(peer.state), peer.state], peer.churn_group, formatPercent(peer.availability),
+      formatBytes(peer.stored_bytes), formatBytes(peer.quota_bytes), formatCount(peer.read_count),
+    ])));
+}
+
+export function renderUptime(width, uptime) {
+  const online = sumValues(uptime.online_seconds), observed = online + sumValues(uptime.offline_seconds);
+  const title = createHTML("p", { class: "note" }, createHTML("bdi", {}, createHTML("b", {}, uptime.peer.name)), ` · ${uptime.peer.peer_id}`);
+  if (!observed) return [title, createEmpty("This peer has not been observed yet.")];
+  return [
+    title, drawHeatMap(width, uptime),
+    createLegend([{ name: "Online", tone: "online" }, { name: "Offline", tone: "offline" }, { name: "Not observed", tone: "unknown" }]),
+    createNote(`Online for ${formatPercent(online / observed)} of the observed time. Hours are UTC.`),
+  ];
+}

@@ -1,0 +1,48 @@
+package dashboard
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// scrapeTimeout is short so that a gateway's own metrics stay available while coordinators are down. It exceeds
+// callTimeout, so that one silent server does not hide every figure.
+const scrapeTimeout = callTimeout + time.Second
+
+// Describe implements prometheus.Collector. It sends nothing: describing by collecting would query the coordinators.
+func (*Dashboard) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector. It leaves out the figures that a missing shard would make too low.
+func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
+	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	if samples := d.samples.listSamples(); len(samples) > 0 {
+		description := prometheus.NewDesc("holdfast_cluster_eager_repair_bytes_total", "Bytes that replacing every departed copy at once would have copied.", nil, nil)
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(samples[len(samples)-1].DepartedBytes))
+	}
+	if directory := d.config.Cluster.GetDirectory(); directory != nil {
+		addGauge("shards", "Catalog shards.", float64(directory.GetSettings().GetShardCount()), nil)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	current, err := d.snapshot.getValue(ctx)
+	if err != nil {
+		return
+	}
+	overview := &current.overview
+	for state, count := range overview.PeersByState {
+		addGauge("peers", "Peers by state.", float64(count), prometheus.Labels{"state": state})
+	}
+	addGauge("quota_bytes", "Quotas of the peers that are neither expired nor revoked.", float64(overview.Capacity.QuotaBytes), nil)
+	if len(overview.MissingShards) > 0 {
+		return
+	}
+	addGauge("files_at_risk", "Files with fewer reachable copies than floor.", float64(overview.FilesAtRisk), nil)
+	addGauge("free_bytes", "Unused quota of the peers that are neither expired nor revoked.", float64(overview.Capacity.FreeBytes), nil)
+	if days := overview.Capacity.DaysLeft; days != nil {
+		addGauge("capacity_left_seconds", "Time until the free quota is used at the last week's growth.", *days*daySeconds, nil)
+	}
+}

@@ -1,0 +1,133 @@
+package dashboard
+
+import "github.com/selwyn-commons/holdfast/internal/wire"
+
+// stabilityClassCount is the number of equal ranges into which availability is divided.
+const stabilityClassCount = 5
+
+// Overview is the cluster's health at one time. File counts leave out the missing shards.
+type Overview struct {
+	TimeMs          int64    `json:"time_ms"`
+	IsReplay        bool     `json:"is_replay"`
+	Target          uint32   `json:"target"`
+	Floor           uint32   `json:"floor"`
+	ShardCount      int      `json:"shard_count"`
+	MissingShards   []int    `json:"missing_shards,omitempty"`
+	MissingGateways []string `json:"missing_gateways,omitempty"`
+
+	PeerCount        int            `json:"peer_count"`
+	PeersByState     map[string]int `json:"peers_by_state"`
+	ChurnGroupCount  int            `json:"churn_group_count"`
+	AcceptingUploads bool           `json:"accepting_uploads"`
+
+	FileCount              int64          `json:"file_count"`
+	FileBytes              int64          `json:"file_bytes"`
+	FilesByReachableCopies []int64        `json:"files_by_reachable_copies"`
+	FilesAtRisk            int64          `json:"files_at_risk"`
+	OverLimitFiles         int64          `json:"over_limit_files"`
+	ActiveTransfers        int64          `json:"active_transfers"`
+	VolumesAtRisk          []VolumeAtRisk `json:"volumes_at_risk"`
+
+	Stability [stabilityClassCount]StabilityClass `json:"stability"`
+	Capacity  Capacity                            `json:"capacity"`
+}
+
+// VolumeAtRisk is a volume with files below floor.
+type VolumeAtRisk struct {
+	ID              string  `json:"volume_id"`
+	FileCount       int64   `json:"file_count"`
+	ReachableCopies int64   `json:"reachable_copies"`
+	Holders         []*Peer `json:"holders"`
+}
+
+// StabilityClass sums the peers in one range of availability, except expired and revoked ones.
+type StabilityClass struct {
+	PeerCount   int64 `json:"peer_count"`
+	StoredBytes int64 `json:"stored_bytes"`
+	ReadCount   int64 `json:"read_count"`
+}
+
+// Capacity sums the disks of all peers except expired and revoked ones.
+type Capacity struct {
+	QuotaBytes  int64 `json:"quota_bytes"`
+	StoredBytes int64 `json:"stored_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
+	// GrowthBytesPerDay counts every copy. It is nil until the samples span minGrowthSpan, or while a shard is missing.
+	GrowthBytesPerDay *float64 `json:"growth_bytes_per_day"`
+	// DaysLeft is nil unless the growth is positive.
+	DaysLeft *float64 `json:"days_left"`
+}
+
+// maxCountedQuotaBytes bounds what one peer's declaration adds to the capacity, so that the sum cannot overflow.
+const maxCountedQuotaBytes = 1 << 45
+
+func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsage, samples []sample) {
+	o := &s.overview
+	o.IsReplay, o.Target, o.Floor = directory.Clock != nil, directory.Settings.Target, directory.Settings.Floor
+	o.ShardCount, o.AcceptingUploads = len(shards), len(o.MissingShards) == 0
+	o.FilesByReachableCopies = make([]int64, o.Target+1)
+	var sealedBytes int64
+	var risks []*wire.VolumeAtRisk
+	for _, shard := range shards {
+		status := shard.GetStatus()
+		o.AcceptingUploads = o.AcceptingUploads && status.GetChurnGroupsOnline() >= wire.AcknowledgementGroups
+		o.FileCount += status.GetFileCount()
+		o.FileBytes += status.GetFileBytes()
+		o.OverLimitFiles += status.GetOverLimitFiles()
+		o.ActiveTransfers += status.GetActiveTransfers()
+		sealedBytes += status.GetSealedBytes()
+		for copyCount, fileCount := range status.GetFilesByReachableCopies() {
+			if copyCount == len(o.FilesByReachableCopies) {
+				o.FilesByReachableCopies = append(o.FilesByReachableCopies, 0)
+			}
+			o.FilesByReachableCopies[copyCount] += fileCount
+			if copyCount < int(o.Floor) {
+				o.FilesAtRisk += fileCount
+			}
+		}
+		risks = append(risks, shard.GetVolumesAtRisk()...)
+	}
+	s.describeRisks(wire.SelectVolumesAtRisk(risks))
+	s.summarizePeers()
+	if growth, ok := measureGrowth(samples); ok && len(o.MissingShards) == 0 {
+		growth *= max(float64(o.Target), float64(o.Capacity.StoredBytes)/float64(max(1, sealedBytes)))
+		o.Capacity.GrowthBytesPerDay = &growth
+		if growth > 0 {
+			o.Capacity.DaysLeft = new(float64(o.Capacity.FreeBytes) / growth)
+		}
+	}
+}
+
+func (s *snapshot) describeRisks(risks []*wire.VolumeAtRisk) {
+	s.overview.VolumesAtRisk = make([]VolumeAtRisk, len(risks))
+	for index, risk := range risks {
+		volume := VolumeAtRisk{ID: formatID(risk.VolumeId), FileCount: risk.FileCount, ReachableCopies: risk.ReachableCopies, Holders: []*Peer{}}
+		for _, peerID := range risk.PeerIds {
+			if peer := s.peersByID[peerID]; peer != nil {
+				volume.Holders = append(volume.Holders, peer)
+			}
+		}
+		s.overview.VolumesAtRisk[index] = volume
+	}
+}
+
+func (s *snapshot) summarizePeers() {
+	o, churnGroups := &s.overview, map[string]bool{}
+	o.PeerCount, o.PeersByState = len(s.peers), map[string]int{"online": 0, "departed": 0, "expired": 0, "unknown": 0, "revoked": 0}
+	for _, peer := range s.peers {
+		o.PeersByState[peer.State]++
+		if peer.State == "expired" || peer.State == "revoked" {
+			continue
+		}
+		churnGroups[peer.ChurnGroup] = true
+		class := &o.Stability[min(int(peer.Availability*stabilityClassCount), stabilityClassCount-1)]
+		class.PeerCount++
+		class.StoredBytes += peer.StoredBytes
+		class.ReadCount += peer.ReadCount
+		quotaBytes := min(max(0, peer.QuotaBytes), maxCountedQuotaBytes)
+		o.Capacity.QuotaBytes += quotaBytes
+		o.Capacity.StoredBytes += peer.StoredBytes
+		o.Capacity.FreeBytes += max(0, quotaBytes-peer.StoredBytes)
+	}
+	o.ChurnGroupCount = len(churnGroups)
+}
