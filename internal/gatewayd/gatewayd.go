@@ -1,7 +1,7 @@
 // Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
 // and the HTTP API.
 //
-// A gateway's data directory holds only a cached directory and spooled bodies, so it can be wiped between runs.
+// A gateway's data directory holds only a cached directory, spooled bodies and chart samples, so it can be wiped between runs.
 package gatewayd
 
 import (
@@ -22,6 +22,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpapi"
@@ -62,10 +63,11 @@ type Config struct {
 
 // daemon holds the components of a running gateway.
 type daemon struct {
-	config  Config
-	keyring *auth.Keyring
-	peers   *hub.Hub
-	cluster *clusterclient.Client
+	config    Config
+	keyring   *auth.Keyring
+	peers     *hub.Hub
+	cluster   *clusterclient.Client
+	dashboard *dashboard.Dashboard
 	// directoryChanges has an element when the directory changed since keepRegistered last read it.
 	directoryChanges chan struct{}
 	isReady          atomic.Bool
@@ -126,6 +128,10 @@ func Run(ctx context.Context, config Config) error {
 		MaxFileBytes: config.MaxFileBytes, PublicRead: config.PublicRead, Logger: config.Logger,
 	}))
 	server.TLSConfig = tlsConfig
+	wire.GetPeerReads.Handle(mux, files.GetPeerReads)
+	d.dashboard = d.newDashboard(pool)
+	metrics.MustRegister(d.dashboard)
+	server.Handler = d.dashboard.Wrap(server.Handler)
 	return d.serve(ctx, server, httpListener, linkListener)
 }
 
@@ -142,6 +148,7 @@ func (d *daemon) serve(ctx context.Context, server *http.Server, httpListener, l
 	})
 	group.Go(func() error { return serveHTTP(server, httpListener) })
 	group.Go(func() error { d.keepRegistered(ctx); return nil })
+	group.Go(func() error { d.dashboard.Run(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)
