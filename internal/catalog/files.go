@@ -157,6 +157,7 @@ func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecor
 		file.HasHashReference = true
 	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {
 		file.NameReferenceCount++
+		t.trackReference(fileID, reference)
 		t.write(key, &wire.Empty{})
 	}
 }

@@ -37,6 +37,8 @@ type Result struct {
 	Changed bool
 	// Placement is the number of an added holder.
 	Placement uint32
+	// Name is the outcome of a command on the name tables.
+	Name *wire.NameResult
 }
 
 func reject(code link.Code, format string, args ...any) Result {
@@ -106,6 +108,8 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		result = t.changeHolder(command.ChangeHolder)
 	case *catalogpb.ShardCommand_UpdateCopies:
 		t.updateCopies(command.UpdateCopies)
+	case *catalogpb.ShardCommand_Name:
+		result = t.applyNameCommand(command.Name)
 	default:
 		return nil, fmt.Errorf("shard command of %d bytes has an unknown type; upgrade this coordinator", len(data))
 	}

@@ -23,6 +23,9 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
 	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
 	handleOnLeader(c, mux, wire.ListCopies, (*shardleader.Leader).ListCopies)
+	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
+	handleOnLeader(c, mux, wire.GetNames, (*shardleader.Leader).GetNames)
+	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }
 

@@ -544,6 +544,7 @@ type ShardCommand struct {
 	//	*ShardCommand_AddHolder
 	//	*ShardCommand_ChangeHolder
 	//	*ShardCommand_UpdateCopies
+	//	*ShardCommand_Name
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -649,6 +650,15 @@ func (x *ShardCommand) GetUpdateCopies() *UpdateCopies {
 	return nil
 }
 
+func (x *ShardCommand) GetName() *wire.NameCommand {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_Name); ok {
+			return x.Name
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -681,6 +691,10 @@ type ShardCommand_UpdateCopies struct {
 	UpdateCopies *UpdateCopies `protobuf:"bytes,7,opt,name=update_copies,json=updateCopies,proto3,oneof"`
 }
 
+type ShardCommand_Name struct {
+	Name *wire.NameCommand `protobuf:"bytes,30,opt,name=name,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -694,6 +708,8 @@ func (*ShardCommand_AddHolder) isShardCommand_Command() {}
 func (*ShardCommand_ChangeHolder) isShardCommand_Command() {}
 
 func (*ShardCommand_UpdateCopies) isShardCommand_Command() {}
+
+func (*ShardCommand_Name) isShardCommand_Command() {}
 
 // BeginUpload gives new content a generation. Content that is known, or that may still have copies, keeps its volume.
 type BeginUpload struct {
@@ -1488,7 +1504,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\"\xc3\x02\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\"\xc3\x02\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1535,7 +1551,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\x12\n" +
 	"\x04owed\x18\x06 \x01(\fR\x04owed\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x1c\n" +
-	"\tunremoved\x18\b \x01(\fR\tunremoved\"\x84\x04\n" +
+	"\tunremoved\x18\b \x01(\fR\tunremoved\"\xb6\x04\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -1544,7 +1560,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"add_holder\x18\x05 \x01(\v2\x1b.holdfast.catalog.AddHolderH\x00R\taddHolder\x12E\n" +
 	"\rchange_holder\x18\x06 \x01(\v2\x1e.holdfast.catalog.ChangeHolderH\x00R\fchangeHolder\x12E\n" +
-	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopiesB\t\n" +
+	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x120\n" +
+	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04nameB\t\n" +
 	"\acommand\"\x7f\n" +
 	"\vBeginUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1650,9 +1667,10 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RootMeta)(nil),                    // 15: holdfast.catalog.RootMeta
 	(*RootCommand)(nil),                 // 16: holdfast.catalog.RootCommand
 	(*RecordHistory)(nil),               // 17: holdfast.catalog.RecordHistory
-	(*wire.UpdateDirectoryRequest)(nil), // 18: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 19: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 20: holdfast.wire.Observation
+	(*wire.NameCommand)(nil),            // 18: holdfast.wire.NameCommand
+	(*wire.UpdateDirectoryRequest)(nil), // 19: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 20: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 21: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
@@ -1664,17 +1682,18 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	11, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
 	12, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
 	13, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	1,  // 9: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	14, // 10: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	18, // 11: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	19, // 12: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	17, // 13: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	20, // 14: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 9: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	1,  // 10: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	14, // 11: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	19, // 12: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	20, // 13: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	17, // 14: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	21, // 15: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -1690,6 +1709,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_AddHolder)(nil),
 		(*ShardCommand_ChangeHolder)(nil),
 		(*ShardCommand_UpdateCopies)(nil),
+		(*ShardCommand_Name)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[14].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),

@@ -1,0 +1,319 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The name tables that only commands read. wire.NameTable lists the others.
+const (
+	prefixAbortTime = 'T' // -> the time in ms before which operation IDs are refused
+	prefixOutcome   = 'X' // operation ID -> wire.NameResult, for IDs that are not refused yet
+	prefixNamed     = 'N' // reference -> empty, while an object or part of this shard uses it
+)
+
+func makeIDKey(prefix byte, id []byte) []byte { return slices.Concat([]byte{prefix}, id) }
+
+func makeUnconfirmedKey(reference []byte) []byte {
+	return makeIDKey(byte(wire.NameTable_NAME_TABLE_UNCONFIRMED), reference)
+}
+
+func makeReleasedKey(reference []byte) []byte {
+	return makeIDKey(byte(wire.NameTable_NAME_TABLE_RELEASED), reference)
+}
+
+func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
+	result := &wire.NameResult{}
+	switch command := command.GetCommand().(type) {
+	case *wire.NameCommand_SetBucket:
+		result = t.setBucket(command.SetBucket)
+	case *wire.NameCommand_ChangeName:
+		if err := validateChange(command.ChangeName); err != nil {
+			return Result{Err: err}
+		}
+		result = t.changeNameOnce(command.ChangeName)
+	case *wire.NameCommand_AddReference:
+		fileID, reference := command.AddReference.FileId, command.AddReference.Reference
+		if len(reference) != wire.ReferenceSize {
+			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", len(reference), wire.ReferenceSize)
+		}
+		if file := t.readFile(fileID); file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			t.addReference(fileID, file, reference)
+			t.write(makeFileKey(fileID), file)
+		} else {
+			result.Status = wire.NameResult_STATUS_NO_FILE
+		}
+	case *wire.NameCommand_AbortReferences:
+		result.References = t.abortReferences(command.AbortReferences)
+	case *wire.NameCommand_SettleReferences:
+		t.settleReferences(command.SettleReferences)
+	default:
+		return reject(link.CodeInvalid, "the name command has an unknown type")
+	}
+	return Result{Name: result}
+}
+
+func validateChange(change *wire.ChangeName) error {
+	hasObject := change.Kind == wire.ChangeName_KIND_PUT || change.Kind == wire.ChangeName_KIND_PUT_PART
+	switch {
+	case change.Kind < wire.ChangeName_KIND_PUT || change.Kind > wire.ChangeName_KIND_ABORT_UPLOAD:
+		return link.Errorf(link.CodeInvalid, "kind %d is unknown", change.Kind)
+	case len(change.OperationId) != wire.ReferenceSize:
+		return link.Errorf(link.CodeInvalid, "operation_id has %d bytes; expected %d", len(change.OperationId), wire.ReferenceSize)
+	case hasObject && !bytes.Equal(change.Object.GetReference(), change.OperationId):
+		return link.Errorf(link.CodeInvalid, "object.reference differs from operation_id")
+	case change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD && change.Upload.GetCreatedMs() == 0:
+		return link.Errorf(link.CodeInvalid, "upload.created_ms is not set")
+	}
+	return nil
+}
+
+func (t *shardTransaction) readBucket(bucket string) *wire.BucketRecord {
+	record := &wire.BucketRecord{}
+	t.read(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
+	return record
+}
+
+func (t *shardTransaction) scanNames(prefix []byte, limit uint32) *wire.ScanNamesResponse {
+	page, err := ScanNames(t.batch, &wire.ScanNamesRequest{Prefix: prefix, Limit: limit})
+	t.fail(err)
+	return page
+}
+
+func (t *shardTransaction) setBucket(command *wire.SetBucket) *wire.NameResult {
+	current := t.readBucket(command.Bucket)
+	if command.Record.GetVersion() <= current.Version {
+		return &wire.NameResult{Bucket: current}
+	}
+	if command.Record.State != wire.BucketRecord_STATE_ACTIVE {
+		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_UPLOADS} {
+			if len(t.scanNames(wire.MakeNameKey(table, command.Bucket, ""), 1).Keys) > 0 {
+				return &wire.NameResult{Status: wire.NameResult_STATUS_BUCKET_NOT_EMPTY, Bucket: current}
+			}
+		}
+	}
+	t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, command.Bucket), command.Record)
+	return &wire.NameResult{Bucket: command.Record}
+}
+
+func (t *shardTransaction) readAbortTime() int64 {
+	abortTime := &wrapperspb.Int64Value{}
+	t.read(makeKey(prefixAbortTime), abortTime)
+	return abortTime.Value
+}
+
+// changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
+func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameResult {
+	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, change.OperationId)
+	switch {
+	case wire.GetReferenceTime(change.OperationId) < t.readAbortTime():
+		result.Status = wire.NameResult_STATUS_EXPIRED
+	case t.read(outcomeKey, result):
+	case t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
+		// The gateway may update this shard's copy of the bucket and repeat the command.
+		result.Status = wire.NameResult_STATUS_BUCKET_INACTIVE
+	default:
+		if result.Status = t.changeName(change, result); result.Status != wire.NameResult_STATUS_OK {
+			t.releaseReference(change.Object, result)
+		}
+		t.write(outcomeKey, result)
+	}
+	return result
+}
+
+func (t *shardTransaction) changeName(change *wire.ChangeName, result *wire.NameResult) wire.NameResult_Status {
+	upload, uploadKey := &wire.MultipartRecord{}, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, change.Bucket, change.Key, change.UploadId)
+	if change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD {
+		t.write(uploadKey, change.Upload)
+		return wire.NameResult_STATUS_OK
+	}
+	isObjectChange := change.Kind == wire.ChangeName_KIND_PUT || change.Kind == wire.ChangeName_KIND_DELETE
+	hasUpload := change.UploadId != "" || !isObjectChange
+	if hasUpload && !t.read(uploadKey, upload) {
+		return wire.NameResult_STATUS_NO_UPLOAD
+	}
+	if change.Kind == wire.ChangeName_KIND_PUT_PART {
+		upload.ModifiedMs = change.Object.ModifiedMs
+		t.write(uploadKey, upload)
+		partKey := wire.MakePartKey(change.UploadId, change.PartNumber)
+		t.replaceObject(partKey, t.readObject(partKey), change.Object, result)
+		return wire.NameResult_STATUS_OK
+	}
+	if isObjectChange {
+		objectKey := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+		current := t.readObject(objectKey)
+		if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
+			return status
+		}
+		t.replaceObject(objectKey, current, change.Object, result)
+		if change.Object == nil && current != nil {
+			result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
+		}
+	}
+	if hasUpload {
+		t.remove(uploadKey)
+		t.removeParts(change.UploadId, result)
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+func checkCondition(condition *wire.NameCondition, current *wire.ObjectRecord) wire.NameResult_Status {
+	entityTag, reference := condition.GetEntityTag(), condition.GetReference()
+	switch {
+	case entityTag != "" && current == nil:
+		return wire.NameResult_STATUS_NO_OBJECT
+	case entityTag != "" && entityTag != "*" && entityTag != current.EntityTag,
+		len(reference) > 0 && !bytes.Equal(reference, current.GetReference()),
+		condition.GetIsAbsent() && current != nil:
+		return wire.NameResult_STATUS_CONDITION_FAILED
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// readObject returns nil if key does not exist.
+func (t *shardTransaction) readObject(key []byte) *wire.ObjectRecord {
+	if object := (&wire.ObjectRecord{}); t.read(key, object) {
+		return object
+	}
+	return nil
+}
+
+// replaceObject changes the value of key from current to next. Either may be nil.
+func (t *shardTransaction) replaceObject(key []byte, current, next *wire.ObjectRecord, result *wire.NameResult) {
+	t.releaseReference(current, result)
+	if next != nil {
+		t.write(key, next)
+		t.write(makeIDKey(prefixNamed, next.Reference), &wire.Empty{})
+	} else if current != nil {
+		t.remove(key)
+	}
+}
+
+func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *wire.NameResult) {
+	if object != nil {
+		t.remove(makeIDKey(prefixNamed, object.Reference))
+		t.write(makeReleasedKey(object.Reference), &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+		result.HasReleased = true
+	}
+}
+
+func (t *shardTransaction) removeParts(uploadID string, result *wire.NameResult) {
+	for isTruncated := true; isTruncated && t.err == nil; {
+		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), maxScanEntries)
+		for index, key := range page.Keys {
+			part := &wire.ObjectRecord{}
+			t.fail(proto.Unmarshal(page.Values[index], part))
+			t.replaceObject(key, part, nil, result)
+		}
+		isTruncated = page.IsTruncated
+	}
+}
+
+func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (aborted []*wire.FileReference) {
+	abortTime := t.readAbortTime()
+	if command.BeforeMs > abortTime {
+		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
+		abortTime = command.BeforeMs
+		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
+	}
+	for _, entry := range command.References {
+		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&
+			!t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+			aborted = append(aborted, entry)
+		}
+	}
+	return aborted
+}
+
+// trackReference schedules a name's new reference for the leak sweep.
+func (t *shardTransaction) trackReference(fileID, reference []byte) {
+	if len(reference) == wire.ReferenceSize {
+		t.write(makeUnconfirmedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference})
+	}
+}
+
+func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
+	for _, entry := range command.Removed {
+		// An empty reference would be a delete by hash.
+		if len(entry.Reference) == wire.ReferenceSize {
+			t.removeReference(&catalogpb.RemoveReference{FileId: entry.FileId, Reference: entry.Reference})
+			t.remove(makeUnconfirmedKey(entry.Reference))
+		}
+	}
+	for _, entry := range command.Confirmed {
+		t.remove(makeUnconfirmedKey(entry.Reference))
+	}
+	for _, entry := range command.Forgotten {
+		t.remove(makeReleasedKey(entry.Reference))
+	}
+}
+
+// A page of ScanNames ends at maxScanEntries entries, or once it has maxScanBytes.
+const (
+	maxScanEntries = 1024
+	maxScanBytes   = 1 << 20
+)
+
+func checkNameKey(key []byte) error {
+	if len(key) == 0 || key[0] == 0 || wire.NameTable_name[int32(key[0])] == "" {
+		return link.Errorf(link.CodeInvalid, "key %.40q is in no name table", key)
+	}
+	return nil
+}
+
+// GetNames returns the encoded records of keys in the name tables.
+func GetNames(reader pebble.Reader, keys [][]byte) (*wire.GetNamesResponse, error) {
+	response := &wire.GetNamesResponse{Values: make([][]byte, len(keys))}
+	for index, key := range keys {
+		if err := checkNameKey(key); err != nil {
+			return nil, err
+		}
+		value, closer, err := reader.Get(key)
+		if err == nil {
+			response.Values[index] = bytes.Clone(value)
+			err = closer.Close()
+		}
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// ScanNames returns a page of a name table. It skips the keys under a common prefix with one seek.
+func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+	page := &wire.ScanNamesResponse{}
+	if err := checkNameKey(request.Prefix); err != nil {
+		return page, err
+	}
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: request.Prefix, UpperBound: wire.ComputePrefixEnd(request.Prefix)})
+	if err != nil {
+		return page, err
+	}
+	limit, byteCount := min(max(int(request.Limit), 1), maxScanEntries), 0
+	for isValid := iterator.SeekGE(request.Start); isValid; {
+		if page.IsTruncated = len(page.Keys) == limit || byteCount >= maxScanBytes; page.IsTruncated {
+			break
+		}
+		key, value := bytes.Clone(iterator.Key()), []byte(nil)
+		if index := bytes.Index(key[len(request.Prefix):], request.Delimiter); index >= 0 && len(request.Delimiter) > 0 {
+			key = key[:len(request.Prefix)+index+len(request.Delimiter)]
+			isValid = iterator.SeekGE(wire.ComputePrefixEnd(key))
+		} else {
+			value = bytes.Clone(iterator.Value())
+			isValid = iterator.Next()
+		}
+		page.Keys, page.Values = append(page.Keys, key), append(page.Values, value)
+		byteCount += len(key) + len(value)
+	}
+	return page, iterator.Close()
+}
