@@ -1,0 +1,252 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// MaxPartNumber is the largest part number; the smallest is 1.
+const MaxPartNumber = 10000
+
+// A stream of parts is read in ranges of streamRangeBytes, streamWindow of them ahead.
+const (
+	streamRangeBytes = 8 << 20
+	streamWindow     = 3
+)
+
+// Upload describes a multipart upload in progress.
+type Upload = wire.MultipartRecord
+
+// Part is a numbered part of a multipart upload. Each part refers to a stored file, so any gateway can read it.
+type Part struct {
+	Number int
+	*Object
+}
+
+func newNoUploadError(name Name, uploadID string) error {
+	return fmt.Errorf("%w: upload ID %.100q of %v; it may have been completed or aborted, or have expired", ErrNoUpload, uploadID, name)
+}
+
+// CreateUpload starts a multipart upload. checksum names the algorithm of the object's checksum, or is nil.
+func (s *Store) CreateUpload(ctx context.Context, name Name, headers []*wire.ObjectHeader, checksum *wire.ObjectChecksum) (uploadID string, err error) {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	nowMs := time.Now().UnixMilli()
+	// IDs have one length, so none is a prefix of another, and they sort by age.
+	uploadID = fmt.Sprintf("%012x%.26s", nowMs, rand.Text())
+	_, err = s.changeName(ctx, shard, &wire.ChangeName{
+		Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID,
+		Upload: &Upload{CreatedMs: nowMs, ModifiedMs: nowMs, Headers: headers, Checksum: checksum},
+	})
+	return uploadID, err
+}
+
+// StatUpload returns a multipart upload's description, or ErrNoUpload.
+func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Upload, error) {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	upload := &Upload{}
+	found, err := s.readRecord(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID), upload)
+	if err == nil && !found {
+		err = s.explainAbsence(ctx, shard, name.Bucket, newNoUploadError(name, uploadID))
+	}
+	return upload, err
+}
+
+func newPartChange(name Name, uploadID string, partNumber int) (*wire.ChangeName, error) {
+	if partNumber < 1 || partNumber > MaxPartNumber {
+		return nil, fmt.Errorf("%w: part number is %d; expected 1 to %d", ErrInvalidPart, partNumber, MaxPartNumber)
+	}
+	return &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT_PART, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, PartNumber: uint32(partNumber)}, nil
+}
+
+// PutPart stores a received body as a part. The caller closes body.
+func (s *Store) PutPart(ctx context.Context, name Name, uploadID string, partNumber int, body *gateway.Upload, attributes Attributes) (*Object, error) {
+	change, err := newPartChange(name, uploadID, partNumber)
+	if err != nil {
+		return nil, err
+	}
+	return s.storeAndChange(ctx, body, attributes.newObject(), change)
+}
+
+// SliceObject describes size bytes from offset of an object, for PutSlice and Stream.
+func SliceObject(object *Object, offset, size int64) *Object {
+	return &Object{Sha256: object.Sha256, FileId: object.FileId, FileSize: object.FileSize, Offset: offset, Size: size}
+}
+
+// PutSlice makes the result of SliceObject a part, without moving bytes. It belongs inside Visit of the sliced object.
+func (s *Store) PutSlice(ctx context.Context, name Name, uploadID string, partNumber int, slice *Object) (*Object, error) {
+	change, err := newPartChange(name, uploadID, partNumber)
+	if err != nil {
+		return nil, err
+	}
+	return s.referAndChange(ctx, slice, change)
+}
+
+// ListParts returns an upload and its parts in ascending order of number.
+func (s *Store) ListParts(ctx context.Context, name Name, uploadID string) (upload *Upload, parts []Part, err error) {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The first read validates the ID; the second shows that the upload did not end during the scan.
+	if _, err = s.StatUpload(ctx, name, uploadID); err != nil {
+		return nil, nil, err
+	}
+	err = scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), func(key []byte, object *Object) error {
+		parts = append(parts, Part{int(binary.BigEndian.Uint16(key[len(key)-2:])), object})
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	upload, err = s.StatUpload(ctx, name, uploadID)
+	return upload, parts, err
+}
+
+// AbortUpload ends a multipart upload and releases its parts.
+func (s *Store) AbortUpload(ctx context.Context, name Name, uploadID string) error {
+	shard, err := s.findShard(ctx, name)
+	if err == nil {
+		_, err = s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID})
+	}
+	return err
+}
+
+// Completion describes the object that a multipart upload becomes.
+type Completion struct {
+	// Parts come from ListParts, in the object's order.
+	Parts      []*Object
+	Attributes Attributes
+	Condition  *Condition
+	// Digest, if not nil, receives the whole content. Verify is then called before anything is committed, and may
+	// complete Attributes.Checksum.
+	Digest io.Writer
+	Verify func() error
+}
+
+// CompleteUpload joins parts into one file, names it and ends the upload. It moves no bytes when the parts are the
+// consecutive slices of one file, and otherwise takes as long as reading and uploading the object.
+func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, completion Completion) (*Object, error) {
+	if len(completion.Parts) == 0 {
+		return nil, fmt.Errorf("%w: the list of parts is empty", ErrInvalidPart)
+	}
+	object, first, isOneFile := completion.Attributes.newObject(), completion.Parts[0], true
+	object.UploadId = uploadID
+	for _, part := range completion.Parts {
+		isOneFile = isOneFile && bytes.Equal(part.Sha256, first.Sha256) && part.Offset == object.Size
+		object.Size += part.Size
+		object.PartSizes = append(object.PartSizes, part.Size)
+	}
+	change := &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Condition: completion.Condition}
+	var err error
+	if isOneFile && object.Size == first.FileSize {
+		object.Sha256, object.FileId, object.FileSize = first.Sha256, first.FileId, first.FileSize
+		object, err = s.completeFromFile(ctx, object, change, completion)
+	} else {
+		object, err = s.completeFromParts(ctx, object, change, completion)
+	}
+	if errors.Is(err, gateway.ErrNotFound) {
+		if _, err = s.StatUpload(ctx, name, uploadID); err == nil {
+			err = fmt.Errorf("%w: a part was replaced during the completion", ErrInvalidPart)
+		}
+	}
+	return object, err
+}
+
+func (s *Store) completeFromFile(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
+	if completion.Digest != nil {
+		if err := s.Stream(ctx, completion.Digest, completion.Parts...); err != nil {
+			return nil, err
+		}
+		if err := completion.Verify(); err != nil {
+			return nil, err
+		}
+	}
+	return s.referAndChange(ctx, object, change)
+}
+
+func (s *Store) completeFromParts(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
+	reader, writer := io.Pipe()
+	streamResult := make(chan error, 1)
+	go func() {
+		var output io.Writer = writer
+		if completion.Digest != nil {
+			output = io.MultiWriter(writer, completion.Digest)
+		}
+		err := s.Stream(ctx, output, completion.Parts...)
+		writer.CloseWithError(err)
+		streamResult <- err
+	}()
+	upload, err := s.config.Files.Receive(ctx, reader, object.Size)
+	_ = reader.Close() // It never fails.
+	if err == nil {
+		defer upload.Close()
+	}
+	if streamErr := <-streamResult; streamErr != nil && !errors.Is(streamErr, io.ErrClosedPipe) {
+		err = streamErr
+	}
+	if err == nil && completion.Digest != nil {
+		err = completion.Verify()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.storeAndChange(ctx, upload, object, change)
+}
+
+// Stream writes the content of objects or parts to writer, in order. It can fail after a part of the content, so its
+// output is not for clients.
+func (s *Store) Stream(ctx context.Context, writer io.Writer, objects ...*Object) (err error) {
+	type readResult struct {
+		content *gateway.Content
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var window []chan readResult
+	writeOldest := func() {
+		result := <-window[0]
+		if window = window[1:]; err == nil {
+			err = result.err
+		}
+		if result.err == nil {
+			if err == nil {
+				_, err = result.content.WriteTo(writer)
+			}
+			result.content.Close()
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	for _, object := range objects {
+		for offset := int64(0); offset < object.Size && err == nil; offset += streamRangeBytes {
+			done := make(chan readResult, 1)
+			go func() {
+				content, err := s.config.Files.Read(ctx, [32]byte(object.Sha256), object.Offset+offset, min(streamRangeBytes, object.Size-offset))
+				done <- readResult{content, err}
+			}()
+			if window = append(window, done); len(window) > streamWindow {
+				writeOldest()
+			}
+		}
+	}
+	for len(window) > 0 {
+		writeOldest()
+	}
+	return err
+}
