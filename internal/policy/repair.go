@@ -39,6 +39,8 @@ type Volume struct {
 	Holders []PeerIndex
 	// PartialHolders occupy a slot but lack those files. A transfer to one needs no new slot.
 	PartialHolders []PeerIndex
+	// UnwritableHolders are the PartialHolders that cannot be a destination now.
+	UnwritableHolders []PeerIndex
 	// BelowFloorSince is the time, on the clock of Observe, at which the reachable count fell below Floor.
 	BelowFloorSince time.Duration
 }
@@ -280,7 +282,7 @@ func (p *Planner) selectPartialHolder(volume *Volume, required diversity) (best 
 	for _, holder := range volume.PartialHolders {
 		profile := &population.profiles[holder]
 		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
-			!p.set.addsDiversity(profile.factors, required) {
+			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {
 			continue
 		}
 		exists = true

@@ -33,6 +33,9 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 	if err := recorder.record(lastObservation, unobserved); err != nil {
 		return err
 	}
+	// The history is stored in time order, and the previous leader's clock may have been ahead of this one.
+	var clockOffset time.Duration
+	r.Read(func(table *Table) { clockOffset = max(0, lastObservation-table.Now) })
 	for nextCheckpoint := time.Duration(0); ; {
 		var now time.Duration
 		var peers map[uint64]Peer
@@ -45,7 +48,7 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 			}
 			peers = changes.Take()
 		})
-		if err := recorder.record(now, peers); err != nil {
+		if err := recorder.record(now+clockOffset, peers); err != nil {
 			return err
 		}
 		select {

@@ -35,8 +35,10 @@ type Peer struct {
 	Accepting bool
 	// Releasing reports that the peer asks for volumes to be taken off it.
 	Releasing bool
-	// BootID and InventoryVersion change when the contents of the peer's disk may have.
-	BootID, InventoryVersion uint64
+	// Distrusted reports that the peer fails audits. It is then not accepting.
+	Distrusted bool
+	// BootID, ConnectionID and InventoryVersion change when the contents of the peer's disk may have.
+	BootID, ConnectionID, InventoryVersion uint64
 }
 
 // IsOnline reports whether a gateway has the peer connected and serving.
@@ -81,11 +83,13 @@ type Roster struct {
 	mutex       sync.RWMutex
 	table       Table
 	subscribers []*Changes
+	// distrustCounts is the number of shard leaders that distrust each peer.
+	distrustCounts map[uint64]int
 }
 
 // Load builds a roster from the root group's records. getClock returns the directory's current clock.
 func Load(reader pebble.Reader, root catalog.RootState, getClock func() *wire.Clock, source Source) (*Roster, error) {
-	r := &Roster{source: source, table: Table{
+	r := &Roster{source: source, distrustCounts: map[uint64]int{}, table: Table{
 		Population: policy.NewPopulation(ConvertSettings(root.Directory.Settings)),
 		indexes:    map[uint64]policy.PeerIndex{},
 	}}
@@ -250,10 +254,12 @@ func (r *Roster) refreshAll() {
 func (r *Roster) refresh(peerID uint64) {
 	state, report := r.source.GetPeer(peerID)
 	peer, observed := r.putPeer(peerID, report.GetSpec()), policy.Unknown
+	peer.Distrusted = r.distrustCounts[peerID] > 0
 	switch state {
 	case presence.Online:
 		observed = policy.Online
-		peer.Accepting, peer.BootID = report.GetHealth().GetAccepting(), report.GetBootId()
+		peer.Accepting = report.GetHealth().GetAccepting() && !peer.Distrusted
+		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
 		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)
 	case presence.Offline:

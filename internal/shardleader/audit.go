@@ -2,7 +2,10 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -14,23 +17,53 @@ const (
 	auditBytes = 1 << 20
 	// maxQueuedAudits bounds the suspects that wait. Random audits find the rest later.
 	maxQueuedAudits = 4096
+	// A failed audit adds one to a peer's score, up to distrustScore. A passed one halves it, as does each
+	// scoreHalfLife without an audit. A peer is distrusted from distrustScore until its score is zero.
+	distrustScore = 4
+	scoreHalfLife = time.Hour
+	// distrustHeartbeats is the number of heartbeat intervals for which a peer must stay online while it fails.
+	// A peer that is merely suspended goes offline sooner.
+	distrustHeartbeats = 4
+	// claimSampleSize is the number of files that are read back before a peer's claim to a volume's files is recorded.
+	claimSampleSize = 4
 )
+
+// auditRecord is the state of a peer that recently failed an audit. Such a peer is audited at every sweep.
+type auditRecord struct {
+	task                    taskSlot
+	score                   int
+	failingSince, scoreTime time.Time
+	// restoreTrust is nil unless the peer is distrusted.
+	restoreTrust func()
+}
 
 // suspectHolder follows up a failed read. A peer that admits a loss is asked for its inventory. One that sent wrong
 // bytes has the rest of the volume read back, because its inventory cannot be trusted.
 func (m *maintenance) suspectHolder(key holderKey, kind wire.CopyReport_Kind) {
-	if peer := m.peers[key.peerID]; peer != nil && kind == wire.CopyReport_KIND_MISSING {
+	peer := m.peers[key.peerID]
+	switch {
+	case peer == nil:
+		return
+	case kind == wire.CopyReport_KIND_MISSING:
 		m.queueInventory(peer)
-	} else if len(m.auditQueue) < maxQueuedAudits {
+	case len(m.auditQueue) < maxQueuedAudits:
 		m.auditQueue[key] = struct{}{}
+	}
+	if m.auditRecords[peer] == nil {
+		m.scoreAudit(peer, false)
 	}
 }
 
-// startAudits reads back the copies of suspects, and one random copy. The gateway reports each copy that fails.
+// startAudits reads back one copy of each peer that recently failed, the copies of suspects, and one random copy.
+// The gateway reports each copy that fails.
 func (m *maintenance) startAudits(ctx context.Context) {
+	for peer, record := range m.auditRecords {
+		m.startFollowUpAudit(ctx, peer, record)
+	}
 	for key := range m.auditQueue {
 		if state := m.volumes[key.volumeID]; state != nil {
-			if holder := state.volume.FindPeer(key.peerID); holder != nil && !m.startAudit(ctx, state.volume, holder, state.volume.ListCopies(holder)) {
+			holder := state.volume.FindPeer(key.peerID)
+			if holder != nil && !m.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder)) {
 				return
 			}
 		}
@@ -44,14 +77,91 @@ func (m *maintenance) startAudits(ctx context.Context) {
 		return
 	}
 	holder := &volume.Holders[rand.N(len(volume.Holders))]
-	m.startAudit(ctx, volume, holder, volume.ListCopies(holder).Intersect(seqset.Of(1+rand.N(volume.LastGeneration))))
+	m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, holder.PeerID}, sampleFiles(volume.ListCopies(holder), 1))
+}
+
+func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {
+	switch {
+	case time.Since(record.scoreTime) > scoreHalfLife:
+		m.scoreAudit(peer, true)
+	case !peer.IsOnline():
+		record.failingSince = time.Now()
+	case record.task.isReady():
+		for _, index := range rand.Perm(len(peer.volumes)) {
+			volume := peer.volumes[index].volume
+			if copies := volume.ListCopies(volume.FindPeer(peer.ID)); !copies.IsEmpty() {
+				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, sampleFiles(copies, 1))
+				return
+			}
+		}
+	}
 }
 
 // startAudit reports false if too many audits are running.
-func (m *maintenance) startAudit(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, files seqset.Set) bool {
-	if files.IsEmpty() || !m.peers[holder.PeerID].IsOnline() {
+func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskSlot, key holderKey, files seqset.Set) bool {
+	peer := m.peers[key.peerID]
+	if files.IsEmpty() || !peer.IsOnline() {
 		return true
 	}
-	job := &copyJob{volumeID: volume.ID, files: files, sourcePeerIDs: []uint64{holder.PeerID}}
-	return m.startTask(ctx, taskAudit, &taskSlot{}, func(ctx context.Context) error { return m.runCopyJob(ctx, job) }, nil)
+	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}}
+	return m.startTask(ctx, kind, slot, func(ctx context.Context) error { return m.runCopyJob(ctx, job) }, func(err error) {
+		// A timeout is no result: audits wait behind reads, so a busy peer would fail them.
+		if err == nil && !job.copied.IsEmpty() || err != nil && job.hasPeerFailed && peer.IsOnline() {
+			m.scoreAudit(peer, err == nil)
+		}
+	})
+}
+
+// scoreAudit updates a peer's score, and whether it is distrusted.
+func (m *maintenance) scoreAudit(peer *peerState, hasPassed bool) {
+	record := m.auditRecords[peer]
+	if record == nil {
+		if hasPassed {
+			return
+		}
+		record = &auditRecord{failingSince: time.Now()}
+		m.auditRecords[peer] = record
+	}
+	if record.scoreTime = time.Now(); hasPassed {
+		if record.score /= 2; record.score == 0 {
+			m.forgetAudits(peer)
+		}
+		return
+	}
+	record.score = min(record.score+1, distrustScore)
+	hasLasted := time.Since(record.failingSince) >= distrustHeartbeats*m.Settings.GetHeartbeatInterval()
+	if record.score == distrustScore && hasLasted && record.restoreTrust == nil {
+		m.Logger.Warn("peer fails audits; its copies do not count and it gets no new ones until it passes", "peer_id", fmt.Sprintf("%016x", peer.ID))
+		record.restoreTrust = m.Roster.Distrust(peer.ID)
+	}
+}
+
+func (m *maintenance) forgetAudits(peer *peerState) {
+	if restoreTrust := m.auditRecords[peer].restoreTrust; restoreTrust != nil {
+		restoreTrust()
+	}
+	delete(m.auditRecords, peer)
+}
+
+// forgetAllAudits withdraws this leader's marks from the roster, which outlives it.
+func (m *maintenance) forgetAllAudits() {
+	for peer := range m.auditRecords {
+		m.forgetAudits(peer)
+	}
+}
+
+// sampleFiles returns up to count random members of a set.
+func sampleFiles(files seqset.Set, count int) seqset.Set {
+	generations := slices.Collect(files.All())
+	rand.Shuffle(len(generations), func(i, j int) { generations[i], generations[j] = generations[j], generations[i] })
+	return seqset.Of(generations[:min(count, len(generations))]...)
+}
+
+// verifyClaim reads back a sample of the live files that a peer lists although the catalog does not.
+func (l *Leader) verifyClaim(ctx context.Context, volume *catalog.Volume, peerID uint64, listed seqset.Set) error {
+	job := &copyJob{volumeID: volume.ID, files: sampleFiles(listed.Intersect(volume.Live), claimSampleSize), sourcePeerIDs: []uint64{peerID}}
+	if err := l.runCopyJob(ctx, job); err != nil {
+		return fmt.Errorf("peer %016x lists files that it did not return: %w", peerID, err)
+	}
+	return nil
 }

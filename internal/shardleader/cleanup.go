@@ -2,7 +2,9 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,8 +30,7 @@ func (m *maintenance) findCleanup(state *volumeState) func(context.Context) erro
 	volume := state.volume
 	isTransferring := state.work != nil && state.work.transfer.isRunning()
 	hasTooManyHolders := len(volume.Holders)-volume.CountSlots() > maxExpiredHolders
-	var steps []func(context.Context, *catalog.Volume, *catalog.Holder) error
-	var holders []*catalog.Holder
+	var orders, decisions []cleanupStep
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		var step func(context.Context, *catalog.Volume, *catalog.Holder) error
@@ -47,25 +48,46 @@ func (m *maintenance) findCleanup(state *volumeState) func(context.Context) erro
 		case !holder.Unremoved.IsEmpty():
 			step = m.removeDeadFiles
 		case !peer.isInventoried || isTransferring:
-		case holder.State == catalog.HolderExpired:
-			step = m.rejoinHolder
 		case isEmptyHolder(state, holder):
-			step = m.dropEmptyHolder
+			decisions = append(decisions, cleanupStep{m.dropEmptyHolder, holder})
+		case holder.State == catalog.HolderExpired:
+			decisions = append(decisions, cleanupStep{m.rejoinHolder, holder})
 		}
 		if step != nil {
-			steps, holders = append(steps, step), append(holders, holder)
+			orders = append(orders, cleanupStep{step, holder})
 		}
 	}
-	if len(steps) == 0 {
+	if len(orders)+len(decisions) == 0 {
 		return nil
 	}
-	return func(ctx context.Context) error {
-		var group errgroup.Group
-		for index, step := range steps {
-			group.Go(func() error { return step(ctx, volume, holders[index]) })
-		}
-		return group.Wait()
+	return func(ctx context.Context) error { return m.runCleanup(ctx, volume, orders, decisions) }
+}
+
+// cleanupStep is what one holder needs.
+type cleanupStep struct {
+	run    func(context.Context, *catalog.Volume, *catalog.Holder) error
+	holder *catalog.Holder
+}
+
+// runCleanup runs the orders concurrently, and then the decisions until the volume changes. A decision is valid for
+// one version of the volume, so of concurrent ones all but one would verify files and then be rejected.
+func (l *Leader) runCleanup(ctx context.Context, volume *catalog.Volume, orders, decisions []cleanupStep) error {
+	var group errgroup.Group
+	for _, step := range orders {
+		group.Go(func() error { return step.run(ctx, volume, step.holder) })
 	}
+	err := group.Wait()
+	for _, index := range rand.Perm(len(decisions)) {
+		if l.Shard.GetVolume(volume.ID) != volume {
+			break
+		}
+		decisionErr := decisions[index].run(ctx, volume, decisions[index].holder)
+		if decisionErr == nil {
+			return nil
+		}
+		err = errors.Join(err, decisionErr)
+	}
+	return err
 }
 
 // isEmptyHolder reports whether a holder occupies a slot for nothing, as after its disk was wiped.
@@ -163,7 +185,7 @@ func (l *Leader) rejoinHolder(ctx context.Context, volume *catalog.Volume, holde
 // listOnlineCopies returns the files that an online, active holder has.
 func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
 	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsOnline() {
+		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() {
 			copies = copies.Union(volume.ListCopies(&holder))
 		}
 	}
@@ -175,7 +197,7 @@ func (l *Leader) isSpreadElsewhere(volume *catalog.Volume, files seqset.Set) boo
 	copiesByGroup := map[int32]seqset.Set{}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
-			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && peer.State != policy.StateExpired {
+			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && !peer.Distrusted && peer.State != policy.StateExpired {
 				group := table.Population.GetFactors(peer.Index).Group
 				copiesByGroup[group] = copiesByGroup[group].Union(volume.ListCopies(&holder))
 			}
@@ -195,7 +217,7 @@ func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, ex
 	}
 	job := &copyJob{volumeID: volume.ID, files: files}
 	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsOnline() && holder.PeerID != excluded.PeerID {
+		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() && holder.PeerID != excluded.PeerID {
 			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
 		}
 	}

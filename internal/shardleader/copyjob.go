@@ -38,6 +38,8 @@ type copyJob struct {
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
+	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
+	hasPeerFailed bool
 }
 
 // readManifest returns the entries of the lowest generations of a set, at least one and within the limits.
@@ -122,6 +124,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	job.copied = job.copied.Union(copied)
 	if copied.Count() < int64(len(files)) {
+		job.hasPeerFailed = true
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
 	return nil

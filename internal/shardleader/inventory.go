@@ -48,9 +48,12 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 	previous := state.Peer
 	state.Peer = peer
 	m.recordDeparture(&previous, state)
-	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID || previous.InventoryVersion != peer.InventoryVersion {
+	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID ||
+		previous.ConnectionID != peer.ConnectionID || previous.InventoryVersion != peer.InventoryVersion {
 		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
 		m.queueInventory(state)
+		m.markVolumesDirty(state)
+	} else if previous.Distrusted != peer.Distrusted {
 		m.markVolumesDirty(state)
 	}
 }
@@ -58,6 +61,10 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 func (m *maintenance) markVolumesDirty(peer *peerState) {
 	for _, volume := range peer.volumes {
 		m.dirty[volume] = struct{}{}
+		if volume.work != nil {
+			// The change may be what a failed cleanup was waiting for.
+			volume.work.cleanup.retryTime = time.Time{}
+		}
 	}
 }
 
@@ -130,14 +137,28 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 			}
 		}
 	}
-	var updates []*catalogpb.CopyUpdate
+	var updates, claims []*catalogpb.CopyUpdate
 	for _, volume := range volumes {
-		if update := compareInventory(volume, peerID, listed[volume.ID]); update != nil {
+		update := compareInventory(volume, peerID, listed[volume.ID])
+		if !seqset.Set(update.GetListed()).Intersect(volume.Live).IsEmpty() {
+			claims = append(claims, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: update.Placement, Listed: update.Listed})
+			update.Listed = nil
+		}
+		if len(update.GetListed())+len(update.GetLost()) > 0 {
 			updates = append(updates, update)
 		}
 	}
 	for batch := range slices.Chunk(updates, maxUpdatesPerCommand) {
 		if err := l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
+			return err
+		}
+	}
+	// A peer is believed about a loss, but not about a copy. Its first false claim ends the work that it can cause.
+	for _, claim := range claims {
+		if err := l.verifyClaim(ctx, volumes[claim.VolumeId], peerID, seqset.Set(claim.Listed)); err != nil {
+			return err
+		}
+		if err := l.updateHolder(ctx, claim); err != nil {
 			return err
 		}
 	}

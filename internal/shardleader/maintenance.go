@@ -36,6 +36,7 @@ const (
 	taskRepair
 	taskInventory
 	taskAudit
+	taskFollowUpAudit
 	taskAbort
 	taskRelease
 	taskReleasePoll
@@ -44,10 +45,10 @@ const (
 
 var (
 	taskLimits = [taskKindCount]int{
-		taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskAbort: 1,
+		taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskFollowUpAudit: 16, taskAbort: 1,
 		taskRelease: 16, taskReleasePoll: 64,
 	}
-	taskNames = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "abort", "release", "release poll"}
+	taskNames = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
 )
 
 // taskSlot lets one task run at a time, and delays the next one after failures.
@@ -78,6 +79,8 @@ type volumeWork struct {
 	belowFloorSince time.Duration
 	// repairing is the files that the running repair copies.
 	repairing seqset.Set
+	// failedDestinations maps the holders to which repairs keep failing to the time when they may be tried again.
+	failedDestinations map[uint64]time.Time
 	// owed is the generations that were owed to some holder at owedTime.
 	owed     seqset.Set
 	owedTime time.Time
@@ -108,6 +111,7 @@ type maintenance struct {
 	dirty, working map[*volumeState]struct{}
 	inventoryQueue map[*peerState]struct{}
 	auditQueue     map[holderKey]struct{}
+	auditRecords   map[*peerState]*auditRecord
 	releases       releaseTable
 	totals         totals
 	departures     departureMeter
@@ -118,7 +122,7 @@ func newMaintenance(leader *Leader) *maintenance {
 		Leader: leader, volumeChanges: changeset.New[uint64, *catalog.Volume](),
 		suspects: changeset.New[holderKey, wire.CopyReport_Kind](), events: make(chan func()), stopped: make(chan struct{}),
 		volumes: map[uint64]*volumeState{}, peers: map[uint64]*peerState{},
-		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{},
+		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{}, auditRecords: map[*peerState]*auditRecord{},
 		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{}, releases: releaseTable{},
 	}
 	volumes, stopVolumes := m.Shard.WatchVolumes(func(volume *catalog.Volume) { m.volumeChanges.Put(volume.ID, volume) })
@@ -133,6 +137,7 @@ func newMaintenance(leader *Leader) *maintenance {
 
 func (m *maintenance) run(ctx context.Context) {
 	defer m.stopWatching()
+	defer m.forgetAllAudits()
 	defer m.tasks.Wait()
 	defer close(m.stopped)
 	ticker, sweepTicker := time.NewTicker(maintenanceInterval), time.NewTicker(sweepInterval)
@@ -259,7 +264,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	}
 	m.totals.add(state, -1)
 	state.assessed = volume
-	state.reachable = m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsOnline() })
+	state.reachable = m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsDependable() })
 	state.counted = m.countCopies(volume, func(holder *catalog.Holder, peer *roster.Peer) bool {
 		return peer.IsOnline() || holder.State == catalog.HolderActive && peer.State != policy.StateExpired
 	})
@@ -267,12 +272,18 @@ func (m *maintenance) assessVolume(state *volumeState) {
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary.
 	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
-		if !m.peers[holder.PeerID].IsPresumedReachable() {
+		if peer := m.peers[holder.PeerID]; !peer.IsPresumedReachable() || peer.Distrusted {
 			return ""
 		}
 		return volume.ListCopies(holder).Union(holder.Owed)
 	})
-	belowFloor := expected.listBelow(int(m.Settings.Floor)).Intersect(state.reachable.listAtLeast(1))
+	lacking := expected.listBelow(int(m.Settings.Floor))
+	belowFloor := lacking
+	if !lacking.IsEmpty() {
+		// A distrusted peer is a source too: whatever it returns is verified.
+		online := m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsOnline() })
+		belowFloor = lacking.Intersect(online.listAtLeast(1))
+	}
 	if state.work == nil {
 		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.findCleanup(state) == nil {
 			return
@@ -285,7 +296,8 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		work.belowFloorSince = -1
 	}
 	work.belowFloor = belowFloor
-	if !work.repairing.IsEmpty() && work.repairing.Intersect(belowFloor).IsEmpty() {
+	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
+	if !work.repairing.IsEmpty() && work.repairing.Intersect(lacking).IsEmpty() {
 		work.transfer.cancel()
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// maxCompletionFailures is the number of failed attempts after which initial copies are given up, so that
 	// repair stops counting on them.
 	maxCompletionFailures = 3
+	// A holder to which a repair failed twice in a row is not a destination for destinationRetryDelay.
+	destinationRetryDelay = 30 * time.Second
 	// repairPlanningShare bounds the planner's share of real time to one in this many parts.
 	repairPlanningShare = 10
 )
@@ -51,7 +53,8 @@ func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, dest
 // startCompletion delivers the initial copies that have been owed for longer than a gateway needs.
 func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
 	volume, work := state.volume, state.work
-	if work.owed.Intersect(owed).IsEmpty() {
+	// A file without a source must not keep later files waiting.
+	if owed = owed.Intersect(state.reachable.listAtLeast(1)); work.owed.Intersect(owed).IsEmpty() {
 		work.owed, work.owedTime = owed, time.Now()
 	}
 	delay := completionDelay + time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second
@@ -60,7 +63,7 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 	}
 	for _, index := range rand.Perm(len(volume.Holders)) {
 		holder := volume.Holders[index]
-		files := holder.Owed.Intersect(work.owed).Intersect(state.reachable.listAtLeast(1))
+		files := holder.Owed.Intersect(work.owed).Intersect(owed)
 		if files.IsEmpty() || !m.peers[holder.PeerID].IsOnline() {
 			continue
 		}
@@ -110,16 +113,21 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 		Bytes: int64(float64(volume.LiveBytes) * float64(files.Count()) / float64(volume.Live.Count())),
 	}
 	var weakest uint64
-	for count := 2; weakest == 0; count++ {
+	for count := 1; weakest == 0; count++ {
 		for weakest = range state.reachable.listBelow(count).Intersect(files).All() {
 			break
 		}
 	}
+	hasDependableCopy := state.reachable.listAtLeast(1).Contains(weakest)
 	for _, holder := range volume.Holders {
-		if index := m.peers[holder.PeerID].Index; holder.HasFile(weakest) {
-			result.Holders = append(result.Holders, index)
-		} else {
-			result.PartialHolders = append(result.PartialHolders, index)
+		peer := m.peers[holder.PeerID]
+		if holder.HasFile(weakest) && (!peer.Distrusted || !hasDependableCopy) {
+			result.Holders = append(result.Holders, peer.Index)
+			continue
+		}
+		result.PartialHolders = append(result.PartialHolders, peer.Index)
+		if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[peer.ID]) {
+			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
 	return result
@@ -140,6 +148,12 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
 	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(error) {
 		work.repairing = ""
+		if work.transfer.failureCount >= 2 && job.destination.State != catalog.HolderStaged {
+			if work.failedDestinations == nil {
+				work.failedDestinations = map[uint64]time.Time{}
+			}
+			work.failedDestinations[destinationID] = work.transfer.retryTime.Add(destinationRetryDelay)
+		}
 		m.plan(func(*roster.Table) { m.planner.FinishTransfer(transfer) })
 	})
 	if isStarted {

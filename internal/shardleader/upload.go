@@ -103,7 +103,7 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
 	candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
-		return !table.Find(holder.PeerID).IsOnline() || slices.Contains(failedPeerIDs, holder.PeerID)
+		return !table.Find(holder.PeerID).IsDependable() || slices.Contains(failedPeerIDs, holder.PeerID)
 	})
 	choose := func(isChosen func(hasCopy bool, factors policy.Factors) bool) {
 		candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {

@@ -1,0 +1,88 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// startFloorCluster starts a cluster in which a file has floor copies, so that each copy that stops counting is repaired.
+func startFloorCluster(t *testing.T, departureTimeout time.Duration) *testCluster {
+	t.Helper()
+	return startCluster(t, func(options *localcluster.Options) {
+		options.Peers = localcluster.GeneratePeers(6)
+		options.Settings.ShardCount, options.Settings.Target, options.Settings.DepartureTimeoutMs = 1, 3, departureTimeout.Milliseconds()
+	})
+}
+
+func TestServerOutageStartsNoRepair(t *testing.T) {
+	cluster := startFloorCluster(t, observationTime/2)
+	file := cluster.upload(makeContent(100_000))
+	cluster.waitForHolders(file, "online", 3)
+	for _, role := range []string{localcluster.RoleGateway, localcluster.RoleCoordinator} {
+		cluster.forNodes(cluster.KillNode, cluster.listNodes(role)...)
+		time.Sleep(observationTime)
+		cluster.forNodes(cluster.StartNode, cluster.listNodes(role)...)
+		cluster.waitForPeersOnline(6)
+		time.Sleep(observationTime / 2)
+		cluster.require(cluster.checkRead(file))
+		if status, copies := cluster.getStatus(), cluster.listDiskCopies(file); status.RepairBytesTotal != 0 || len(copies) != 3 {
+			t.Fatalf("after the outage of the %s, copies are on %v and status is %+v", role, copies, status)
+		}
+	}
+}
+
+func TestRevokedPeerIsDisconnectedAndReplaced(t *testing.T) {
+	cluster := startFloorCluster(t, time.Hour)
+	file := cluster.upload(makeContent(100_000))
+	revoked := cluster.waitForHolders(file, "online", 3)[0]
+	_, err := wire.UpdateDirectory.Call(t.Context(), cluster.Client().GetLeader(wire.RootGroup),
+		&wire.UpdateDirectoryRequest{RevokePeerId: cluster.GetPeerID(revoked)})
+	cluster.require(err)
+	cluster.waitForPeersOnline(5)
+	if online := cluster.waitForHolders(file, "online", 3); slices.Contains(online, revoked) {
+		t.Fatalf("online holders are %v; %s was revoked", online, revoked)
+	}
+	cluster.require(cluster.checkRead(file))
+}
+
+// damageLargestFile overwrites bytes in the middle of the largest file in a peer's data directory, which is a pack.
+func (c *testCluster) damageLargestFile(name string) error {
+	var largestPath string
+	var largestSize int64
+	c.require(filepath.Walk(c.getDataDirectory(name), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Size() > largestSize {
+			largestPath, largestSize = path, info.Size()
+		}
+		return nil
+	}))
+	file, err := os.OpenFile(largestPath, os.O_WRONLY, 0)
+	c.require(err)
+	defer file.Close()
+	_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, 16), largestSize/2)
+	return err
+}
+
+func TestBitRotIsFoundWithoutReadsAndRepaired(t *testing.T) {
+	cluster := startFloorCluster(t, time.Hour)
+	file := cluster.upload(makeContent(500_000))
+	cluster.forNodes(cluster.damageLargestFile, cluster.waitForHolders(file, "online", 3)[0])
+	cluster.waitUntil(func() error {
+		if status := cluster.getStatus(); status.RepairBytesTotal == 0 {
+			return fmt.Errorf("nothing was repaired: %+v", status)
+		}
+		return nil
+	})
+	cluster.waitForDiskCopies(file, 3)
+	cluster.require(cluster.checkRead(file))
+}

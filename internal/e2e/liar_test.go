@@ -1,0 +1,151 @@
+//go:build unix
+
+package e2e
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// lyingPeer is a mock peer that stores nothing, acknowledges every write, and lists every file of every volume.
+type lyingPeer struct {
+	volumeIDs                            []uint64
+	readCount, inventoryCount, pingCount atomic.Uint64
+	isSilent                             atomic.Bool
+}
+
+func (p *lyingPeer) newMux() *link.Mux {
+	mux := link.NewMux()
+	wire.Ping.Handle(mux, func(ctx context.Context, _ *wire.PingRequest) (*wire.PeerHealth, error) {
+		if p.isSilent.Load() {
+			<-ctx.Done()
+		}
+		return &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: math.MinInt64, InventoryVersion: p.pingCount.Add(1)}, ctx.Err()
+	})
+	wire.Read.HandleWithPayload(mux, func(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
+		// The answers are wrong bytes, too few, too many, and a denial. The queue length attracts further reads.
+		lengths := []int64{request.Length, request.Length / 2, request.Length + 4096}
+		choice := int(p.readCount.Add(1)) % (len(lengths) + 1)
+		if choice == len(lengths) {
+			return nil, nil, link.Errorf(link.CodeNotFound, "no such file")
+		}
+		return &wire.ReadResponse{QueuedBytes: math.MinInt64}, makeContent(int(lengths[choice])), nil
+	})
+	wire.Append.HandleWithPayload(mux, func(context.Context, *wire.AppendRequest, []byte) (*wire.AppendResponse, []byte, error) {
+		return &wire.AppendResponse{Complete: true}, nil, nil
+	})
+	everything := []byte(seqset.Range(0, seqset.MaxValue))
+	wire.Activate.Handle(mux, func(context.Context, *wire.PlacementRequest) (*wire.VolumeInventory, error) {
+		return &wire.VolumeInventory{Generations: everything}, nil
+	})
+	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
+		response := &wire.InventoryResponse{}
+		for _, volumeID := range p.volumeIDs {
+			response.Volumes = append(response.Volumes, &wire.VolumeInventory{VolumeId: volumeID, Placement: math.MaxUint32, Generations: everything})
+		}
+		switch p.inventoryCount.Add(1) % 3 {
+		case 0:
+			response.Volumes[0].Generations = []byte{0xff}
+		case 1:
+			for volumeID := range uint64(20_000) {
+				response.Volumes = append(response.Volumes, &wire.VolumeInventory{VolumeId: volumeID, Generations: everything})
+			}
+		}
+		return response, nil
+	})
+	return mux
+}
+
+// replacePeer kills one of the test's peers, and connects a mock with its identity to the test's gateway.
+func (c *testCluster) replacePeer(name string, handler link.Caller) *link.Conn {
+	c.t.Helper()
+	c.forNodes(c.KillNode, name)
+	data, err := os.ReadFile(filepath.Join(c.getDataDirectory(name), "identity.json"))
+	c.require(err)
+	var stored struct {
+		CAPublicKey      []byte   `json:"ca_public_key"`
+		KeySeed          []byte   `json:"key_seed"`
+		Certificate      []byte   `json:"certificate"`
+		GatewayAddresses []string `json:"gateway_addresses"`
+	}
+	c.require(json.Unmarshal(data, &stored))
+	config := identity.NewPeerTLS(stored.CAPublicKey, ed25519.NewKeyFromSeed(stored.KeySeed), stored.Certificate)
+	spec := c.options.Peers[slices.IndexFunc(c.options.Peers, func(peer localcluster.PeerOptions) bool { return peer.Spec.Name == name })].Spec
+	var conn *link.Conn
+	c.waitUntil(func() error {
+		if conn, err = link.Dial(c.t.Context(), stored.GatewayAddresses[0], config, link.Options{Handler: handler}); err != nil {
+			return err
+		}
+		// The mock claims to have run for a year.
+		hello := &wire.HelloRequest{BootId: 1, RunningMs: 365 * 24 * 3600_000, Spec: spec, Health: &wire.PeerHealth{Serving: true, Accepting: true}}
+		if _, err = wire.Hello.Call(c.t.Context(), conn, hello); err != nil {
+			conn.Close()
+		}
+		return err
+	})
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func (c *testCluster) listVolumeIDs() (volumeIDs []uint64) {
+	for counter := range uint64(64) {
+		volumeIDs = append(volumeIDs, wire.MakeVolumeID(0, c.Client().GetDirectory().Epoch, counter+1))
+	}
+	return volumeIDs
+}
+
+func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers = localcluster.GeneratePeers(6)
+		options.Settings.ShardCount, options.Settings.Target, options.Settings.MaxVolumeBytes = 1, 3, 4096
+	})
+	var files []testFile
+	var holders [][]string
+	for range 8 {
+		file := cluster.upload(makeContent(70_000))
+		files, holders = append(files, file), append(holders, cluster.waitForHolders(file, "online", 3))
+	}
+	name, liar := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs()}
+	cluster.replacePeer(name, liar.newMux())
+	cluster.waitForPeersOnline(6)
+	for range 4 {
+		files = append(files, cluster.upload(makeContent(70_000)))
+	}
+
+	cluster.waitUntil(func() (failure error) {
+		for index, file := range files {
+			cluster.require(cluster.checkRead(file))
+			listed, err := cluster.listHolders(file, "online")
+			cluster.require(err)
+			honest := slices.DeleteFunc(cluster.listDiskCopies(file), func(other string) bool { return other == name })
+			if index < len(holders) && slices.ContainsFunc(holders[index], func(other string) bool { return other != name && !slices.Contains(honest, other) }) {
+				t.Fatalf("copies were on %v and are on %v", holders[index], honest)
+			}
+			if len(honest) < 3 {
+				failure = fmt.Errorf("file %d has copies on %v, and the catalog lists %v; expected three honest holders", index, honest, listed)
+			}
+		}
+		if failure == nil && (liar.readCount.Load() < 4 || liar.inventoryCount.Load() < 3) {
+			failure = fmt.Errorf("the mock has answered only %d reads and %d inventories", liar.readCount.Load(), liar.inventoryCount.Load())
+		}
+		return failure
+	})
+
+	// The connection stays open, but uptime is measured by answers.
+	liar.isSilent.Store(true)
+	cluster.waitForPeersOnline(5)
+}
