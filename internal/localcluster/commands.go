@@ -71,6 +71,9 @@ func (c *Cluster) addNode(name, role string, flags ...string) *node {
 		LogFile:       filepath.Join(c.options.Directory, logsDirectoryName, name+".log"),
 		Command:       append([]string{c.options.Executable, role, "--data-directory=" + dataDirectory}, flags...),
 	}}
+	if c.options.EditNode != nil {
+		c.options.EditNode(&added.Node)
+	}
 	c.nodes = append(c.nodes, added)
 	return added
 }
