@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -15,79 +16,128 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/peer"
-	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	defaultQuotaBytes = 50e9
-	maxTimeZoneHours  = 24
+	maxTimeZoneHours = 24
+	localTimeZone    = "local"
 )
+
+// limitFlags are the settings that can change while a peer runs.
+type limitFlags struct {
+	quota  cliutil.ByteSize
+	uplink cliutil.ByteRate
+}
+
+func (f *limitFlags) addFlags(command *cobra.Command) {
+	command.Flags().Var(&f.quota, "quota", "most disk space to use; 0 is unlimited (default: as stored, at first 50GB)")
+	command.Flags().Var(&f.uplink, "uplink", "most upload bandwidth to use, such as 20Mbit/s; 0 is unlimited (default: as stored, at first 0)")
+}
+
+// getChange returns the limits whose flags were given.
+func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err error) {
+	if max(int64(f.quota), int64(f.uplink)) > peer.MaxDeclaredBytes {
+		return change, cliutil.UsageErrorf("--quota is %v and --uplink is %v; expected at most 64TiB", f.quota, f.uplink)
+	}
+	if command.Flags().Changed("quota") {
+		change.QuotaBytes = new(int64(f.quota))
+	}
+	if command.Flags().Changed("uplink") {
+		change.UplinkBytesPerSecond = new(int64(f.uplink))
+	}
+	return change, nil
+}
 
 type peerFlags struct {
 	roleFlags
+	limits         limitFlags
 	invitation     string
 	invitationFile string
+	name           string
 	timeZone       string
-	spec           *wire.PeerSpec
+	network        string
+}
+
+func (f *peerFlags) addFlags(command *cobra.Command) {
+	f.roleFlags.addFlags(command)
+	f.limits.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed")
+	flags.StringVar(&f.invitationFile, "invitation-file", "", "file that contains the invitation")
+	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
+	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
+	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
+	requireFlags(command, "data-directory")
+	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
 
 func newPeerCommand() *cobra.Command {
-	f := &peerFlags{spec: &wire.PeerSpec{QuotaBytes: defaultQuotaBytes}}
+	f := &peerFlags{}
 	command := &cobra.Command{
-		Use:     "peer",
-		Short:   "Run a peer, which stores encrypted copies on a volunteer's computer",
-		Long:    "Run a peer. It makes only outbound connections, and needs an invitation only until it has enrolled.",
+		Use:   "peer",
+		Short: "Run a peer, which stores encrypted copies on a volunteer's computer",
+		Long: `Run a peer. It makes only outbound connections. The identity and the settings are stored in the data
+directory, so later starts need only --data-directory.`,
 		Example: "  holdfast peer --data-directory ~/holdfast --invitation-file invitation.txt --quota 200GB --uplink 10Mbit/s",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runPeer(command) },
 	}
 	f.addFlags(command)
-	flags := command.Flags()
-	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed")
-	flags.StringVar(&f.invitationFile, "invitation-file", "", "file that contains the invitation")
-	flags.StringVar(&f.spec.Name, "name", "", "name shown to the archive's operators")
-	flags.StringVar(&f.timeZone, "time-zone", "local", "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
-	flags.StringVar(&f.spec.Network, "isp", "", "internet provider (default: derived from the peer's address)")
-	flags.Var((*cliutil.ByteSize)(&f.spec.QuotaBytes), "quota", "most disk space to use")
-	flags.Var((*cliutil.ByteRate)(&f.spec.UplinkBytesPerSecond), "uplink", "most upload bandwidth to use, such as 20Mbit/s (default: unlimited)")
-	requireFlags(command, "data-directory")
-	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
-	command.AddCommand(newInspectCommand())
+	command.AddCommand(newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(), newInspectCommand())
 	return command
 }
 
-func (f *peerFlags) runPeer(command *cobra.Command) (err error) {
-	if f.spec.TimeZoneMinutes, err = parseTimeZone(f.timeZone, time.Now()); err != nil {
+func (f *peerFlags) runPeer(command *cobra.Command) error {
+	config, err := f.getConfig(command)
+	if err != nil {
 		return err
+	}
+	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+		config.Logger = logger
+		return peer.Run(ctx, config)
+	})
+}
+
+// getConfig returns a configuration that overrides the stored settings whose flags were given.
+func (f *peerFlags) getConfig(command *cobra.Command) (peer.Config, error) {
+	timeZoneMinutes, timeZoneErr := parseTimeZone(f.timeZone, time.Now())
+	change, err := f.limits.getChange(command)
+	if err = errors.Join(timeZoneErr, err); err != nil {
+		return peer.Config{}, err
 	}
 	if f.invitationFile != "" {
 		text, err := os.ReadFile(f.invitationFile)
 		if err != nil {
-			return fmt.Errorf("--invitation-file: %w", err)
+			return peer.Config{}, fmt.Errorf("--invitation-file: %w", err)
 		}
-		f.invitation = string(text)
+		f.invitation = strings.TrimPrefix(string(text), byteOrderMark)
 	}
-	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		return peer.Run(ctx, peer.Config{
-			DataDirectory: f.dataDirectory, Invitation: strings.TrimSpace(f.invitation), Spec: f.spec, Logger: logger,
-		})
-	})
+	updateSettings := func(settings *peer.Settings) {
+		change.Apply(settings)
+		if command.Flags().Changed("name") {
+			settings.Name = f.name
+		}
+		if command.Flags().Changed("isp") {
+			settings.Network = f.network
+		}
+		if command.Flags().Changed("time-zone") {
+			settings.TimeZoneMinutes, settings.FollowsLocalTimeZone = timeZoneMinutes, strings.EqualFold(f.timeZone, localTimeZone)
+		}
+	}
+	return peer.Config{DataDirectory: f.dataDirectory, Invitation: strings.TrimSpace(f.invitation), UpdateSettings: updateSettings}, nil
 }
 
 var clockOffsetPattern = regexp.MustCompile(`^([+-]?\d{1,2}):([0-5]\d)$`)
 
 // parseTimeZone returns a UTC offset in minutes, or nil for empty text.
 func parseTimeZone(text string, now time.Time) (*int32, error) {
-	switch text {
+	switch strings.ToLower(text) {
 	case "":
 		return nil, nil
-	case "local":
-		// Standard time, the lower offset, keeps the peer in one churn group all year.
-		_, januaryOffset := time.Date(now.Year(), time.January, 1, 0, 0, 0, 0, now.Location()).Zone()
-		_, julyOffset := time.Date(now.Year(), time.July, 1, 0, 0, 0, 0, now.Location()).Zone()
-		return new(int32(min(januaryOffset, julyOffset) / 60)), nil
+	case localTimeZone:
+		return new(peer.GetStandardOffsetMinutes(now)), nil
 	}
-	hoursText, minutes := strings.TrimPrefix(text, "UTC"), 0.0
+	hoursText, minutes := strings.TrimPrefix(strings.ToUpper(text), "UTC"), 0.0
 	if match := clockOffsetPattern.FindStringSubmatch(hoursText); match != nil {
 		hoursText = match[1]
 		minutes, _ = strconv.ParseFloat(match[2], 64) // The pattern admits only digits.

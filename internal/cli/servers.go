@@ -36,6 +36,7 @@ func (f *roleFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.dataDirectory, "data-directory", "", "directory for this node's data")
 	flags.StringVar(&f.debugAddress, "debug-address", "", "host:port that serves /debug/pprof/ without authentication (default: off)")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	addConfigFlag(command)
 }
 
 // runRole calls run with the debug server started. Stopping through the command's context is a success.

@@ -87,3 +87,14 @@ func Destroy(dataDirectory string) error {
 	}
 	return os.Remove(directory)
 }
+
+// MeasureBytes returns the total size of the readable packs in dataDirectory, without opening a store.
+func MeasureBytes(dataDirectory string) (totalBytes int64) {
+	entries, _ := os.ReadDir(filepath.Join(dataDirectory, packDirectoryName))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == packSuffix {
+			totalBytes += info.Size()
+		}
+	}
+	return totalBytes
+}

@@ -56,6 +56,21 @@ func parseEnrollment(data []byte) (*enrollment, error) {
 	return e, err
 }
 
+func readEnrollment(directory string) (*enrollment, error) {
+	path := filepath.Join(directory, identityFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newNotEnrolledError(directory)
+	} else if err != nil {
+		return nil, err
+	}
+	stored, err := parseEnrollment(data)
+	if err != nil {
+		return nil, fmt.Errorf("identity file %s is damaged or not a peer's (restore it, or enrol again in a new directory): %w", path, err)
+	}
+	return stored, nil
+}
+
 func (e *enrollment) newTLSConfig() *tls.Config {
 	return identity.NewPeerTLS(e.CAPublicKey, ed25519.NewKeyFromSeed(e.KeySeed), e.Certificate)
 }
@@ -92,19 +107,11 @@ func (d *daemon) loadEnrollment(invitationText string) (*identity.Invitation, er
 		}
 		invitation = &parsed
 	}
-	path := filepath.Join(d.directory, identityFileName)
-	data, err := os.ReadFile(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && invitation == nil:
-		return nil, fmt.Errorf("data directory %s has no identity; supply an invitation to enrol", d.directory)
-	case errors.Is(err, fs.ErrNotExist):
+	stored, err := readEnrollment(d.directory)
+	if errors.Is(err, ErrNotEnrolled) && invitation != nil {
 		return invitation, nil
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	}
-	stored, err := parseEnrollment(data)
-	if err != nil {
-		return nil, fmt.Errorf("identity file %s is unusable (restore it, or delete it and enrol again): %w", path, err)
 	}
 	if invitation != nil && !stored.CAPublicKey.Equal(invitation.CAPublicKey) {
 		return nil, fmt.Errorf("data directory %s belongs to another cluster than the invitation; use an empty directory", d.directory)

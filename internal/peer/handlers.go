@@ -31,6 +31,7 @@ func (d *daemon) newMux() *link.Mux {
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
 		return nil, d.store.DropVolume(request.VolumeId, request.Placement)
 	})
+	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.Inventory.Handle(mux, d.handleInventory)
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
 		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
@@ -44,15 +45,18 @@ func (d *daemon) newMux() *link.Mux {
 
 func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
 	signal(d.activityWakeup)
-	if queuedBytes := d.uplink.GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
+	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
 		return nil, nil, link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
 	}
 	data, err := d.store.Read(request)
-	return &wire.ReadResponse{QueuedBytes: d.uplink.GetQueuedBytes()}, data, err
+	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, err
 }
 
 func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
 	signal(d.activityWakeup)
+	if d.settings.Load().Leaving {
+		return nil, nil, link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", request.VolumeId)
+	}
 	isComplete, err := d.store.Append(request, payload)
 	return &wire.AppendResponse{Complete: isComplete}, nil, err
 }

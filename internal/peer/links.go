@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 )
 
@@ -55,9 +56,7 @@ type linkManager struct {
 // maintainLinks returns when ctx ends or the peer is refused permanently.
 func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitation) error {
 	stored := d.enrollment.Load()
-	if stored.PeerName != "" {
-		d.spec.Name = stored.PeerName
-	}
+	d.uplink.Store(link.NewUplink(d.settings.Load().UplinkBytesPerSecond))
 	m := &linkManager{
 		daemon:            d,
 		gateways:          map[string]*gateway{},
@@ -76,6 +75,8 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 	for {
 		select {
 		case <-m.changed:
+		case <-d.specWakeup:
+			m.restartSessions(ctx)
 		case <-timer.C:
 		case <-ctx.Done():
 		}
@@ -91,12 +92,29 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 	}
 }
 
+// restartSessions replaces every link, because a link's spec and rate are fixed. The gateway closes the old link when
+// it admits the new one, so the peer stays online.
+func (m *linkManager) restartSessions(ctx context.Context) {
+	m.daemon.uplink.Store(link.NewUplink(m.daemon.settings.Load().UplinkBytesPerSecond))
+	for address, g := range m.gateways {
+		if previous := g.session; previous != nil {
+			if !g.isLinked() {
+				previous.cancel()
+			}
+			m.sessions.Go(func() {
+				_ = sleep(ctx, connectTimeout)
+				previous.cancel()
+			})
+			g.session = m.startSession(ctx, address)
+		}
+	}
+}
+
 // collectSessions schedules retries for ended sessions, and adopts the settings that the linked gateways report.
 // The gateway list is their union, so that one gateway with an old directory cannot hide another.
 func (m *linkManager) collectSessions() error {
-	var addresses []string
+	var addresses, linkedAddresses []string
 	var refusal error
-	hasLink := false
 	for address, g := range m.gateways {
 		s := g.session
 		if s == nil {
@@ -108,11 +126,13 @@ func (m *linkManager) collectSessions() error {
 			}
 			m.scheduleRetry(g, *result)
 		} else if s.isLinked.Load() {
-			hasLink, m.heartbeatInterval = true, time.Duration(s.heartbeatInterval.Load())
+			linkedAddresses, m.heartbeatInterval = append(linkedAddresses, address), time.Duration(s.heartbeatInterval.Load())
 			addresses = append(addresses, *s.gatewayAddresses.Load()...)
 		}
 	}
-	if !hasLink {
+	slices.Sort(linkedAddresses)
+	m.daemon.linkedAddresses.Store(&linkedAddresses)
+	if len(linkedAddresses) == 0 {
 		return refusal
 	}
 	slices.Sort(addresses)

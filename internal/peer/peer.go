@@ -11,11 +11,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/identity"
@@ -24,38 +24,50 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// lockTimeout outlasts the lock that Control takes on a stopped peer.
+const lockTimeout = 500 * time.Millisecond
+
 // Config configures Run.
 type Config struct {
 	DataDirectory string
 	// Invitation is needed only while DataDirectory has no identity.
 	Invitation string
-	// Spec is what the volunteer declares. A personal invitation overrides its name.
-	Spec   *wire.PeerSpec
-	Logger *slog.Logger
+	// UpdateSettings, if not nil, modifies the stored settings. A personal invitation overrides their name.
+	UpdateSettings func(*Settings)
+	Logger         *slog.Logger
+	// EnrollOnly makes Run return once the identity and the settings are stored.
+	EnrollOnly bool
 	// SharedProcess keeps Run from tuning the Go runtime, for a peer that runs inside another program.
 	SharedProcess bool
 }
 
 // daemon is the state that a peer's links share.
 type daemon struct {
-	directory string
-	logger    *slog.Logger
-	store     *pack.Store
-	uplink    *link.Uplink
-	spec      *wire.PeerSpec
-	bootID    uint64
-	startTime time.Time
+	directory     string
+	directoryInfo os.FileInfo
+	logger        *slog.Logger
+	store         *pack.Store
+	uplink        atomic.Pointer[link.Uplink]
+	bootID        uint64
+	startTime     time.Time
+	releaser      releaser
+	stop          context.CancelCauseFunc
 
 	// enrollment is replaced, never modified, with enrollmentMu held. A signal on saveWakeup has it written to disk.
 	enrollment   atomic.Pointer[enrollment]
 	enrollmentMu sync.Mutex
 	saveWakeup   chan struct{}
+	// settings is replaced, never modified, with settingsMu held. A signal on specWakeup has the links declare it.
+	settings   atomic.Pointer[Settings]
+	settingsMu sync.Mutex
+	specWakeup chan struct{}
 	// activityWakeup is signalled by requests that allocate buffers.
-	activityWakeup chan struct{}
+	activityWakeup  chan struct{}
+	linkedAddresses atomic.Pointer[[]string]
 }
 
-// Run serves until ctx ends, and then returns nil. It returns an error if the data directory is unusable or the
-// cluster refuses the peer permanently. Unreachable gateways are retried without limit.
+// Run serves until ctx ends or the peer has left, and then returns nil. It returns an error if the data directory is
+// unusable or the cluster refuses the peer permanently. Unreachable gateways are retried without limit.
 func Run(ctx context.Context, config Config) error {
 	if config.DataDirectory == "" {
 		return errors.New("data directory is empty; expected a path")
@@ -63,42 +75,127 @@ func Run(ctx context.Context, config Config) error {
 	d := &daemon{
 		directory:      config.DataDirectory,
 		logger:         cmp.Or(config.Logger, slog.Default()),
-		spec:           proto.CloneOf(cmp.Or(config.Spec, &wire.PeerSpec{})),
 		bootID:         rand.Uint64(),
 		startTime:      time.Now(),
 		saveWakeup:     make(chan struct{}, 1),
+		specWakeup:     make(chan struct{}, 1),
 		activityWakeup: make(chan struct{}, 1),
 	}
 	if !config.SharedProcess {
 		tuneRuntime()
 	}
+	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
+		return err
+	}
 	unlock, err := fsutil.LockDirectory(d.directory)
+	for errors.Is(err, fsutil.ErrLocked) && time.Since(d.startTime) < lockTimeout && sleep(ctx, minBackoff) == nil {
+		unlock, err = fsutil.LockDirectory(d.directory)
+	}
 	if err != nil {
 		return err
 	}
 	defer func() { _ = unlock() }()
+	if err := d.run(ctx, config); !errors.Is(err, errLeft) {
+		return err
+	}
+	// The store is closed, so no late write and no cancellation can follow this check.
+	if d.store != nil && (!isEmpty(d.store.ListUsage()) || !d.settings.Load().Leaving || !d.isOwnDirectory(d.directory)) {
+		return errors.New("the peer's state changed as it finished leaving, so nothing was deleted; start it again")
+	}
+	if err := removePeerFiles(d.directory); err != nil {
+		return fmt.Errorf("empty data directory %s after leaving: %w", d.directory, err)
+	}
+	removeLockFile(d.directory, unlock)
+	d.logger.Info("left the archive; the peer's files are deleted", "directory", d.directory)
+	return nil
+}
+
+// removeLockFile unlocks first, because Windows cannot delete an open file.
+func removeLockFile(directory string, unlock func() error) {
+	_ = unlock()
+	_ = os.Remove(filepath.Join(directory, fsutil.LockFileName))
+}
+
+// run requires the directory's lock.
+func (d *daemon) run(ctx context.Context, config Config) (err error) {
+	settings, err := loadSettings(d.directory)
+	if err != nil {
+		return err
+	}
+	if settings.Leaving && !hasFile(d.directory, identityFileName) && pack.MeasureBytes(d.directory) == 0 {
+		return errLeft
+	}
+	if config.UpdateSettings != nil {
+		config.UpdateSettings(&settings)
+	}
 	invitation, err := d.loadEnrollment(config.Invitation)
 	if err != nil {
 		return err
 	}
-	if d.store, err = pack.Open(d.directory, pack.Options{QuotaBytes: d.spec.QuotaBytes, Logger: d.logger}); err != nil {
+	if d.directoryInfo, err = os.Stat(d.directory); err != nil {
+		return err
+	}
+	if d.store, err = pack.Open(d.directory, pack.Options{QuotaBytes: settings.QuotaBytes, Logger: d.logger}); err != nil {
 		return err
 	}
 	defer d.store.Close()
-	d.uplink = link.NewUplink(d.spec.UplinkBytesPerSecond)
-
-	workerCtx, cancel := context.WithCancel(ctx)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer cancel()
-	workers.Go(func() { d.saveEnrollmentChanges(workerCtx) })
-	if !config.SharedProcess {
-		workers.Go(func() { releaseIdleMemory(workerCtx, d.activityWakeup) })
-	}
-	if err := d.serve(ctx, config.Invitation, invitation); ctx.Err() == nil {
+	if err := d.adoptSettings(settings); err != nil {
 		return err
 	}
+	if config.EnrollOnly {
+		if d.enrollment.Load() != nil {
+			return nil
+		}
+		return d.enroll(ctx, config.Invitation, invitation)
+	}
+
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	serveCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	d.stop = stop
+	workers.Go(func() { d.saveEnrollmentChanges(serveCtx) })
+	workers.Go(func() {
+		if err := d.serveControl(serveCtx); err != nil && serveCtx.Err() == nil {
+			d.logger.Warn("no control channel; 'holdfast peer status', 'set' and 'leave' cannot reach this process", "error", err)
+		}
+	})
+	if !config.SharedProcess {
+		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
+	}
+	err = d.serve(serveCtx, config.Invitation, invitation)
+	switch {
+	case errors.Is(context.Cause(serveCtx), errLeft):
+		return errLeft
+	case ctx.Err() != nil:
+		return nil
+	}
+	return err
+}
+
+// adoptSettings saves settings, and makes them those of the store and the release.
+func (d *daemon) adoptSettings(settings Settings) error {
+	if settings.Leaving && settings.LeaveStartBytes == 0 {
+		for _, volume := range d.store.ListUsage() {
+			settings.LeaveStartBytes += volume.ExtentBytes
+		}
+	}
+	if err := settings.save(d.directory); err != nil {
+		return err
+	}
+	d.settings.Store(&settings)
+	d.store.SetQuota(settings.QuotaBytes)
+	d.resetRelease()
 	return nil
+}
+
+// getSpec returns what the peer declares to a gateway.
+func (d *daemon) getSpec() *wire.PeerSpec {
+	status := newStatus(*d.settings.Load(), d.enrollment.Load())
+	return &wire.PeerSpec{
+		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
+		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.UplinkBytesPerSecond,
+	}
 }
 
 // serve enrols if there is no identity, or if the stored one is refused and invitation is a new one.

@@ -41,7 +41,7 @@ func (s *session) run(ctx context.Context) error {
 	wire.Ping.Handle(mux, func(_ context.Context, request *wire.PingRequest) (*wire.PeerHealth, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
-		return d.store.GetHealth(), nil
+		return d.getHealth(), nil
 	})
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -49,7 +49,7 @@ func (s *session) run(ctx context.Context) error {
 		Handler:               mux,
 		MaxConcurrentRequests: maxRequestsPerLink,
 		MaxRequestBytes:       maxRequestBytesPerLink,
-		Uplink:                d.uplink,
+		Uplink:                d.uplink.Load(),
 	})
 	if err != nil {
 		return err
@@ -76,8 +76,8 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 	return wire.Hello.Call(ctx, conn, &wire.HelloRequest{
 		BootId:    d.bootID,
 		RunningMs: time.Since(d.startTime).Milliseconds(),
-		Spec:      d.spec,
-		Health:    d.store.GetHealth(),
+		Spec:      d.getSpec(),
+		Health:    d.getHealth(),
 	})
 }
 

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {
+	command := newPeerCommand()
+	if err := command.ParseFlags([]string{"--isp=flag"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := applyConfig(command.Flags(), []byte("\uFEFFQuota = '2GB'\r\nuplink = 1000\r\ntime-zone = 5.5\r\nisp = 'file'\r\n")); err != nil {
+		t.Fatal(err)
+	}
+	for name, expected := range map[string]string{"quota": "2GB", "uplink": "1000", "time-zone": "5.5", "isp": "flag"} {
+		if actual := command.Flags().Lookup(name).Value.String(); actual != expected {
+			t.Errorf("--%s is %q; expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestConfigErrorsNameTheCause(t *testing.T) {
+	for document, expected := range map[string]string{
+		"qouta = 1": `"qouta" is unknown`, "config = 'other'": "unknown", "[peer]\nquota = 1": `"peer" is unknown`, "quota = 'lots'": `size is "lots"`,
+		"name = 'a'\nquota = 2GB": "line 2", "quota = [1]": "expected a string", "quota = 1\nQUOTA = 2": "repeated",
+	} {
+		if err := applyConfig(newPeerCommand().Flags(), []byte(document)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%q returned %v; expected an error that contains %q", document, err, expected)
+		}
+	}
+}
+
+func TestExampleConfigsAreValid(t *testing.T) {
+	for _, role := range []string{"coordinator", "gateway", "peer"} {
+		command, _, err := NewRootCommand().Find([]string{role})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := applyConfigFile(command.Flags(), filepath.Join("..", "..", "deploy", role+".toml")); err != nil {
+			t.Errorf("%s: %v", role, err)
+		}
+		if err := command.PreRunE(command, nil); err != nil {
+			t.Errorf("%s: %v", role, err)
+		}
+	}
+}
+
+func FuzzApplyConfig(f *testing.F) {
+	example, err := os.ReadFile("../../deploy/peer.toml")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(example)
+	f.Fuzz(func(t *testing.T, document []byte) {
+		flags := newPeerCommand().Flags()
+		_ = flags.Set("isp", "flag")
+		_ = applyConfig(flags, document)
+		if actual := flags.Lookup("isp").Value.String(); actual != "flag" {
+			t.Fatalf("the document replaced --isp with %q", actual)
+		}
+	})
+}

@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/peer"
+)
+
+const leavePollInterval = 500 * time.Millisecond
+
+// addPeerDirectory makes command call run with the required --data-directory.
+func addPeerDirectory(command *cobra.Command, run func(directory string) error) *cobra.Command {
+	directory := command.Flags().String("data-directory", "", "the peer's data directory")
+	requireFlags(command, "data-directory")
+	command.Args = cobra.NoArgs
+	command.RunE = func(*cobra.Command, []string) error {
+		err := run(*directory)
+		if errors.Is(err, peer.ErrNotEnrolled) {
+			return cliutil.WithExitCode(cliutil.ExitNotFound, err)
+		}
+		return err
+	}
+	return command
+}
+
+func newPeerStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show whether the peer runs, and what it stores"}
+	return addPeerDirectory(command, func(directory string) error { return controlPeer(command, directory, peer.Change{}) })
+}
+
+func newPeerSetCommand() *cobra.Command {
+	var limits limitFlags
+	command := &cobra.Command{
+		Use:   "set",
+		Short: "Change the quota or the uplink limit, also while the peer runs",
+		Long:  "Change the quota or the uplink limit. Below the current use, a quota makes the peer release volumes until it fits.",
+	}
+	limits.addFlags(command)
+	command.MarkFlagsOneRequired("quota", "uplink")
+	return addPeerDirectory(command, func(directory string) error {
+		change, err := limits.getChange(command)
+		if err != nil {
+			return err
+		}
+		return controlPeer(command, directory, change)
+	})
+}
+
+func controlPeer(command *cobra.Command, directory string, change peer.Change) error {
+	status, err := peer.Control(command.Context(), directory, change)
+	if err != nil {
+		return err
+	}
+	return cliutil.PrintResult(command, status, formatPeerStatus(status))
+}
+
+func formatPeerStatus(status peer.Status) string {
+	state, quota, uplink := "running", "unlimited", "unlimited"
+	switch {
+	case !status.Running:
+		state = "stopped"
+	case !status.Serving:
+		state = "running, but the disk is stalled or failing"
+	case len(status.ConnectedGateways) == 0:
+		state = "running, but not connected to a gateway"
+	}
+	if status.QuotaBytes > 0 {
+		quota = humanize.Bytes(uint64(status.QuotaBytes))
+	}
+	if status.UplinkBytesPerSecond > 0 {
+		uplink = humanize.SIWithDigits(float64(8*status.UplinkBytesPerSecond), 2, "bit/s")
+	}
+	var text strings.Builder
+	printRow := func(label, value string) { fmt.Fprintf(&text, "%-10s %s\n", label+":", value) }
+	printRow("Peer", strings.TrimSpace(status.Name+" "+status.PeerID))
+	printRow("State", state)
+	if status.Running {
+		printRow("Gateways", strings.TrimSpace(fmt.Sprint(len(status.ConnectedGateways), " connected  ", strings.Join(status.ConnectedGateways, " "))))
+		printRow("Files", humanize.Comma(status.FileCount))
+	}
+	printRow("Used", humanize.Bytes(uint64(status.UsedBytes))+" of "+quota)
+	printRow("Uplink", uplink)
+	switch {
+	case status.Leaving:
+		printRow("Leaving", formatRelease(status))
+	case status.Release != nil:
+		printRow("Releasing", formatRelease(status))
+	}
+	return text.String()
+}
+
+func formatRelease(status peer.Status) string {
+	progress := status.Release
+	if progress == nil {
+		return "continues when the peer starts"
+	}
+	text := fmt.Sprintf("%s in %d volumes remain", humanize.Bytes(uint64(progress.RemainingBytes)), progress.RemainingVolumes)
+	if status.LeaveStartBytes > 0 {
+		text = fmt.Sprintf("%d%%, %s", max(0, 100*(status.LeaveStartBytes-progress.RemainingBytes)/status.LeaveStartBytes), text)
+	}
+	if progress.WaitReason != "" {
+		text += "; waiting: " + progress.WaitReason
+	}
+	return text
+}
+
+func newPeerLeaveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "leave",
+		Short: "Hand the peer's copies over, delete them, and stop the peer",
+		Long: `Leave the archive. Each copy is deleted once enough other peers have proven that they have it. The peer then
+deletes its own files and stops. If the peer is not running, this command runs it.
+
+Interrupting the command loses no progress: the peer continues whenever it runs. --cancel makes it stay.`,
+	}
+	isCancel := command.Flags().Bool("cancel", false, "stop leaving, and keep the remaining copies")
+	isDetached := command.Flags().Bool("no-wait", false, "start leaving and return; 'holdfast peer status' shows the progress")
+	command.MarkFlagsMutuallyExclusive("cancel", "no-wait")
+	return addPeerDirectory(command, func(directory string) error {
+		change := peer.Change{Leaving: new(!*isCancel)}
+		if *isCancel || *isDetached {
+			return controlPeer(command, directory, change)
+		}
+		status, err := peer.Control(command.Context(), directory, change)
+		if err == nil {
+			err = followLeave(command, directory, status.Running)
+		}
+		if errors.Is(err, context.Canceled) {
+			return fmt.Errorf("%w; the peer continues to leave whenever it runs, unless you pass --cancel", err)
+		} else if err != nil {
+			return err
+		}
+		return cliutil.PrintResult(command, map[string]bool{"left": true},
+			"The peer has left, and its files are deleted. If it ran as a service, run 'holdfast peer service uninstall'.\n")
+	})
+}
+
+// followLeave prints progress until the peer has left. It runs the peer meanwhile unless isRunning is set.
+func followLeave(command *cobra.Command, directory string, isRunning bool) error {
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	if !isRunning {
+		group.Go(func() error {
+			err := peer.Run(ctx, peer.Config{DataDirectory: directory, Logger: cliutil.NewLogger(command, slog.LevelWarn)})
+			if errors.Is(err, fsutil.ErrLocked) { // Another process has started the peer.
+				return nil
+			}
+			return err
+		})
+	}
+	group.Go(func() error {
+		defer cancel()
+		ticker := time.NewTicker(leavePollInterval)
+		defer ticker.Stop()
+		for previous := ""; ; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-ticker.C:
+			}
+			status, err := peer.Control(ctx, directory, peer.Change{})
+			switch {
+			case errors.Is(err, peer.ErrNotEnrolled):
+				return peer.WaitForRemoval(ctx, directory)
+			case err != nil:
+				return err
+			case !status.Leaving:
+				return cliutil.WithExitCode(cliutil.ExitConflict, errors.New("the leave was cancelled"))
+			}
+			if text := formatRelease(status); text != previous {
+				command.PrintErrln("Leaving:", text)
+				previous = text
+			}
+		}
+	})
+	return group.Wait()
+}

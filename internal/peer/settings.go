@@ -1,0 +1,165 @@
+package peer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/pack"
+)
+
+const (
+	settingsFileName    = "holdfast-peer.json"
+	settingsFileVersion = 1
+	// DefaultQuotaBytes is the quota of a peer that was never given one.
+	DefaultQuotaBytes = 50e9
+	// MaxDeclaredBytes is the largest quota and uplink that a gateway admits.
+	MaxDeclaredBytes = 1 << 46
+)
+
+// Settings are the volunteer's choices. They persist in the data directory.
+type Settings struct {
+	Name string `json:"name"`
+	// TimeZoneMinutes is the declared UTC offset, or nil. FollowsLocalTimeZone overrides it.
+	TimeZoneMinutes      *int32 `json:"time_zone_minutes"`
+	FollowsLocalTimeZone bool   `json:"follows_local_time_zone"`
+	Network              string `json:"isp"`
+	// Zero means unlimited.
+	QuotaBytes           int64 `json:"quota_bytes"`
+	UplinkBytesPerSecond int64 `json:"uplink_bytes_per_second"`
+	Leaving              bool  `json:"leaving"`
+	// LeaveStartBytes is the size of the copies when the leave began.
+	LeaveStartBytes int64 `json:"leave_start_bytes"`
+}
+
+type settingsFile struct {
+	Version int `json:"version"`
+	Settings
+}
+
+// Change modifies the settings whose fields are not nil.
+type Change struct {
+	QuotaBytes           *int64 `json:"quota_bytes,omitempty"`
+	UplinkBytesPerSecond *int64 `json:"uplink_bytes_per_second,omitempty"`
+	Leaving              *bool  `json:"leaving,omitempty"`
+}
+
+// Apply writes the change to settings.
+func (c Change) Apply(settings *Settings) {
+	if c.QuotaBytes != nil {
+		settings.QuotaBytes = *c.QuotaBytes
+	}
+	if c.UplinkBytesPerSecond != nil {
+		settings.UplinkBytesPerSecond = *c.UplinkBytesPerSecond
+	}
+	if c.Leaving != nil && *c.Leaving != settings.Leaving {
+		settings.Leaving, settings.LeaveStartBytes = *c.Leaving, 0
+	}
+}
+
+func (s *Settings) validate() error {
+	if min(s.QuotaBytes, s.UplinkBytesPerSecond) < 0 || max(s.QuotaBytes, s.UplinkBytesPerSecond) > MaxDeclaredBytes {
+		return fmt.Errorf("quota is %d and uplink is %d; expected 0 to %d bytes", s.QuotaBytes, s.UplinkBytesPerSecond, int64(MaxDeclaredBytes))
+	}
+	return nil
+}
+
+// GetStandardOffsetMinutes returns the UTC offset of standard time, the lower of the year's two, in the location of now.
+// It keeps a peer in one churn group all year.
+func GetStandardOffsetMinutes(now time.Time) int32 {
+	_, januaryOffset := time.Date(now.Year(), time.January, 1, 0, 0, 0, 0, now.Location()).Zone()
+	_, julyOffset := time.Date(now.Year(), time.July, 1, 0, 0, 0, 0, now.Location()).Zone()
+	return int32(min(januaryOffset, julyOffset) / 60)
+}
+
+// loadSettings returns the defaults if the directory has no settings file.
+func loadSettings(directory string) (Settings, error) {
+	path := filepath.Join(directory, settingsFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Settings{FollowsLocalTimeZone: true, QuotaBytes: DefaultQuotaBytes}, nil
+	} else if err != nil {
+		return Settings{}, err
+	}
+	var file settingsFile
+	if err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &file); err == nil && file.Version != settingsFileVersion {
+		err = fmt.Errorf("version is %d; this release reads version %d", file.Version, settingsFileVersion)
+	}
+	if err != nil {
+		return Settings{}, fmt.Errorf("settings file %s is unusable (delete it, and start the peer with its flags): %w", path, err)
+	}
+	return file.Settings, nil
+}
+
+// save writes nothing if the file is current, so that a peer starts on a full disk.
+func (s *Settings) save(directory string) error {
+	data, err := json.MarshalIndent(settingsFile{settingsFileVersion, *s}, "", "  ")
+	if err = errors.Join(err, s.validate()); err != nil {
+		return err
+	}
+	path := filepath.Join(directory, settingsFileName)
+	data = append(data, '\n')
+	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
+		return nil
+	}
+	return fsutil.WriteFileAtomic(path, data, 0o600)
+}
+
+func hasFile(directory, name string) bool {
+	_, err := os.Lstat(filepath.Join(directory, name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkDirectory refuses, before anything is written, a directory that is no peer's and cannot become one. A peer
+// touches only its own file names, so other files may share the directory.
+func checkDirectory(directory string, hasInvitation bool) error {
+	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
+		return fmt.Errorf("data directory %s is a file; expected a directory", directory)
+	}
+	switch {
+	case hasFile(directory, settingsFileName):
+		return nil
+	case hasFile(directory, identityFileName):
+		_, err := readEnrollment(directory)
+		return err
+	case !hasInvitation:
+		return newNotEnrolledError(directory)
+	}
+	if err := pack.CheckUnused(directory); err != nil {
+		return fmt.Errorf("data directory %s is in other use; choose a new directory: %w", directory, err)
+	}
+	return nil
+}
+
+// ErrNotEnrolled is wrapped by the error for a directory that has no peer.
+var ErrNotEnrolled = errors.New("has no identity")
+
+func newNotEnrolledError(directory string) error {
+	return fmt.Errorf("data directory %s %w; check the path, or supply an invitation to enrol", directory, ErrNotEnrolled)
+}
+
+// removePeerFiles deletes everything that a peer wrote but the lock file. The settings go last, so that a start after
+// a crash finishes the removal.
+func removePeerFiles(directory string) error {
+	if err := pack.Destroy(directory); err != nil {
+		return err
+	}
+	for _, name := range []string{controlFileName, identityFileName, settingsFileName} {
+		leftovers, _ := fs.Glob(os.DirFS(directory), "."+name+".tmp*") // The pattern is valid.
+		for _, name := range append(leftovers, name) {
+			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		if err := fsutil.SyncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}

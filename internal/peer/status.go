@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/pack"
+)
+
+const controlRetryDelay = 100 * time.Millisecond
+
+// Status describes a peer. A stopped peer has only its identity, settings and UsedBytes.
+type Status struct {
+	Running bool   `json:"running"`
+	PeerID  string `json:"peer_id"`
+	Settings
+	ConnectedGateways []string `json:"connected_gateways"`
+	// Serving is false while the disk is stalled or failing.
+	Serving   bool  `json:"serving"`
+	Accepting bool  `json:"accepting"`
+	UsedBytes int64 `json:"used_bytes"`
+	FileCount int64 `json:"file_count"`
+	// Release is set while the peer leaves or exceeds its quota.
+	Release *ReleaseProgress `json:"release,omitempty"`
+}
+
+// ReleaseProgress is what remains to be taken off a peer.
+type ReleaseProgress struct {
+	RemainingVolumes int64  `json:"remaining_volumes"`
+	RemainingBytes   int64  `json:"remaining_bytes"`
+	WaitReason       string `json:"wait_reason"`
+}
+
+func newStatus(settings Settings, stored *enrollment) Status {
+	status := Status{Settings: settings, ConnectedGateways: []string{}}
+	if settings.FollowsLocalTimeZone {
+		status.TimeZoneMinutes = new(GetStandardOffsetMinutes(time.Now()))
+	}
+	if stored != nil {
+		status.PeerID = fmt.Sprintf("%016x", stored.principal.PeerID)
+		if stored.PeerName != "" {
+			status.Name = stored.PeerName
+		}
+	}
+	return status
+}
+
+func (d *daemon) getStatus() Status {
+	status, health := newStatus(*d.settings.Load(), d.enrollment.Load()), d.getHealth()
+	status.Running, status.Serving, status.Accepting, status.UsedBytes = true, health.Serving, health.Accepting, health.UsedBytes
+	if addresses := d.linkedAddresses.Load(); addresses != nil {
+		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
+	}
+	isExcess, progress := map[uint64]bool{}, &ReleaseProgress{WaitReason: d.releaser.getWaitReason()}
+	d.releaser.mu.Lock()
+	for _, volumeID := range d.releaser.excessVolumeIDs {
+		isExcess[volumeID] = true
+	}
+	d.releaser.mu.Unlock()
+	for _, volume := range d.store.ListUsage() {
+		status.FileCount += volume.FileCount
+		if volume.ExtentBytes > 0 && (status.Leaving || isExcess[volume.VolumeID]) {
+			progress.RemainingVolumes++
+			progress.RemainingBytes += volume.ExtentBytes
+		}
+	}
+	if len(status.ConnectedGateways) == 0 {
+		progress.WaitReason = "no gateway is connected"
+	}
+	if health.Releasing {
+		status.Release = progress
+	}
+	return status
+}
+
+// Control applies a change, which may be empty, to the peer of a data directory, running or not, and returns its status.
+// The error wraps ErrNotEnrolled if the directory has no peer.
+func Control(ctx context.Context, directory string, change Change) (Status, error) {
+	for deadline := time.Now().Add(controlTimeout); ; {
+		status, err := callControl(ctx, directory, change)
+		if !errors.Is(err, errNoControl) {
+			return status, err
+		}
+		// A locked directory without a control channel belongs to a peer that is starting, stopping or paused.
+		if status, err = controlStoppedPeer(directory, change); !errors.Is(err, fsutil.ErrLocked) {
+			return status, err
+		}
+		if time.Now().After(deadline) {
+			return Status{}, fmt.Errorf("%w, but %w: %w", err, errNoControl, context.DeadlineExceeded)
+		}
+		if err := sleep(ctx, controlRetryDelay); err != nil {
+			return Status{}, err
+		}
+	}
+}
+
+func controlStoppedPeer(directory string, change Change) (Status, error) {
+	stored, err := readEnrollment(directory)
+	if err != nil {
+		return Status{}, err
+	}
+	unlock, err := fsutil.LockDirectory(directory)
+	if err != nil {
+		return Status{}, err
+	}
+	defer func() { _ = unlock() }()
+	if !hasFile(directory, identityFileName) { // The peer left between the read and the lock.
+		removeLockFile(directory, unlock)
+		return Status{}, newNotEnrolledError(directory)
+	}
+	settings, err := loadSettings(directory)
+	if err == nil && change != (Change{}) {
+		change.Apply(&settings)
+		err = settings.save(directory)
+	}
+	status := newStatus(settings, stored)
+	status.UsedBytes = pack.MeasureBytes(directory)
+	return status, err
+}
+
+// WaitForRemoval waits for a peer that has deleted its identity to delete the rest of its files.
+func WaitForRemoval(ctx context.Context, directory string) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	for hasFile(directory, settingsFileName) || hasFile(directory, fsutil.LockFileName) {
+		if err := sleep(ctx, controlRetryDelay); err != nil {
+			return fmt.Errorf("data directory %s has lost its identity, but not its other files: %w", directory, err)
+		}
+	}
+	// A disconnected drive also has none of the files.
+	_, err := os.Stat(directory)
+	return err
+}
