@@ -1,7 +1,7 @@
 GO ?= go
 TEST_FLAGS ?=
 
-.PHONY: build demo test lint generate clean
+.PHONY: build demo test lint generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -20,6 +20,10 @@ lint:
 # Needs buf and protoc-gen-go on PATH. The generated files are committed.
 generate:
 	buf generate
+
+# Archives for Linux, Windows and macOS in dist/release. The version is the Git tag, or else the commit.
+release:
+	GO=$(GO) sh deploy/release.sh
 
 clean:
 	rm -rf bin dist
