@@ -2,7 +2,7 @@
 import { createSVG, formatClock, formatDate, formatTime, sumValues } from "./dom.js";
 
 const daySeconds = 86400;
-const margin = { left: 50, right: 6, top: 14, bottom: 20 };
+const margin = { left: 50, right: 6, top: 13, bottom: 20 };
 
 const createText = (x, y, anchor, text) => createSVG("text", { x, y, "text-anchor": anchor }, text);
 const createRect = (tone, x, y, width, height, title) =>

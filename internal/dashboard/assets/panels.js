@@ -37,8 +37,8 @@ function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, fre
 
 export function renderTiles(overview, repair) {
   const states = overview.peers_by_state;
-  const absent = ["departed", "expired", "unknown"].filter((state) => states[state]).map((state) => `${formatCount(states[state])} ${state}`);
-  const tiles = [createTile("Peers online", formatCount(states.online), [`of ${formatCount(overview.peer_count)}`, ...absent].join(" · "))];
+  const absent = ["departed", "expired", "unknown", "revoked"].filter((state) => states[state]).map((state) => `${formatCount(states[state])} ${state}`);
+  const tiles = [createTile(`Peers online, of ${formatCount(overview.peer_count)}`, formatCount(states.online), absent.join(" · "))];
   if (isCatalogDown(overview)) return [tiles, createTile("Files", "–", "No catalog shard answered")];
   tiles.push(
     createTile("Files", formatCount(overview.file_count), `${formatBytes(overview.file_bytes)}; ${formatBytes(overview.capacity.stored_bytes)} with copies`),
@@ -86,8 +86,14 @@ export function renderRepair(width, chart) {
   const series = [{ name: "Copied by repair", tone: "blue", values: chart.repair_bytes }, { name: "Eager repair (estimate)", tone: "neutral", values: chart.eager_bytes }];
   const step = chart.step_seconds < 3600 ? `${chart.step_seconds / 60} min` : `${chart.step_seconds / 3600} h`;
   return [
-    series.map((entry) => drawTimeChart({ width, height: 88, label: entry.name, format: formatBytes, hasBars: true }, chart, [entry])),
-    createLegend(series), createNote(`Bytes per ${step}. Eager repair replaces every departed copy at once.`),
+    series.map((entry) => {
+      const totalBytes = sumValues(entry.values);
+      return [
+        createLegend([{ name: `${entry.name}: ${formatBytes(totalBytes)}`, tone: entry.tone }]),
+        drawTimeChart({ width, height: 78, label: entry.name, format: (value) => (totalBytes || !value ? formatBytes(value) : ""), hasBars: true }, chart, [entry]),
+      ];
+    }),
+    createNote(`Per ${step}. Eager repair replaces each departed copy at once.`),
   ];
 }
 
@@ -108,7 +114,7 @@ export function renderLoad(width, overview) {
     }),
   }));
   return [
-    drawBarChart({ width, height: 176, label: "Load by peer availability", format: (value) => `${Math.round(value)}%` }, categories),
+    drawBarChart({ width, height: 182, label: "Load by peer availability", format: (value) => `${Math.round(value)}%` }, categories),
     createLegend(series), createNote("Share of each total, by forecast time online."),
   ];
 }
