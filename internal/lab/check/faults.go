@@ -1,0 +1,261 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// signalDelay lets a process stop after SIGSTOP.
+	signalDelay    = 50 * time.Millisecond
+	rottenBitCount = 24
+)
+
+// injection is one planned fault.
+type injection struct {
+	Fault
+	scenario        string
+	delay, duration time.Duration
+	random          *rand.Rand
+}
+
+// heal ends a fault. The caller then starts the node if it is not running.
+type heal func() error
+
+func healNothing() error { return nil }
+
+// runInjection injects a fault, waits, heals it and records it. It heals even when ctx ends.
+func (t *testbed) runInjection(ctx context.Context, planned injection) error {
+	sleep(ctx, planned.delay)
+	fault := planned.Fault
+	snapshots := map[string]string{}
+	if fault.Kind == faultOldDisk || fault.Kind == faultClonedDisk {
+		for _, name := range fault.Nodes {
+			snapshot, err := t.takeSnapshot(name)
+			defer os.RemoveAll(snapshot)
+			if snapshots[name] = snapshot; err != nil {
+				return err
+			}
+		}
+		sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
+	}
+	fault.Start = getTime()
+	heals, err := t.inject(planned, snapshots)
+	if err == nil {
+		sleep(ctx, signalDelay)
+		fault.Injected = getTime()
+		sleep(ctx, planned.duration)
+	}
+	fault.Healing = getTime()
+	var group errgroup.Group
+	for _, healNode := range heals {
+		group.Go(healNode)
+	}
+	err = errors.Join(err, group.Wait())
+	if faultEffects[fault.Kind]&cutsLinks == 0 {
+		for _, name := range fault.Nodes {
+			group.Go(func() error { return t.ensureRunning(ctx, name) })
+		}
+		err = errors.Join(err, group.Wait())
+	}
+	fault.End = getTime()
+	t.recorder.recordFault(fault)
+	if err != nil {
+		return fmt.Errorf("inject %s on %v: %w", fault.Kind, fault.Nodes, err)
+	}
+	return nil
+}
+
+func (t *testbed) inject(planned injection, snapshots map[string]string) (heals []heal, err error) {
+	if faultEffects[planned.Kind]&cutsLinks != 0 {
+		added := &partition{fault: planned.Fault, blocksOutgoing: true, blocksIncoming: true}
+		if planned.Kind == faultOneWay {
+			added.blocksOutgoing = planned.random.IntN(2) == 0
+			added.blocksIncoming = !added.blocksOutgoing
+		}
+		removePartition := t.network.addPartition(added)
+		return []heal{func() error { removePartition(); return nil }}, nil
+	}
+	if planned.Kind == faultPowerLoss {
+		// All nodes lose power at once.
+		for _, name := range planned.Nodes {
+			_ = t.PauseNode(name) // A crashed node still loses power.
+		}
+		time.Sleep(signalDelay)
+	}
+	for _, name := range planned.Nodes {
+		if !t.IsNodeRunning(name) {
+			t.recordCrash(name, planned.Start)
+			if err := t.StartNode(name); err != nil {
+				return heals, err
+			}
+		}
+		healNode, err := t.injectAtNode(planned, name, snapshots[name])
+		if err != nil {
+			return heals, err
+		}
+		heals = append(heals, healNode)
+	}
+	return heals, nil
+}
+
+func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, error) {
+	disk := t.disks[name]
+	switch planned.Kind {
+	case faultKill:
+		return healNothing, t.KillNode(name)
+	case faultPause:
+		return func() error { return t.ResumeNode(name) }, t.PauseNode(name)
+	case faultEmptyDisk, faultOldDisk:
+		return healNothing, t.replaceDisk(name, snapshot)
+	case faultClonedDisk:
+		return t.startClone(name, snapshot)
+	case faultStalledDisk:
+		return disk.thaw, disk.freeze()
+	case faultFullDisk:
+		return func() error { return t.healWriteErrors(name, os.Remove(disk.getFillerPath())) }, disk.fill()
+	case faultWriteErrors:
+		restore, err := failWrites(t.findProcess(name))
+		return func() error { restore(); return t.healWriteErrors(name, nil) }, err
+	case faultPowerLoss:
+		// The process stays paused until the power returns, so that its connections are not closed.
+		unlock := t.lockDisk(name)
+		restorePower := func() error {
+			defer unlock()
+			return errors.Join(t.KillNode(name), disk.unmount(), disk.mount())
+		}
+		if err := disk.cutPower(); err != nil {
+			unlock()
+			return nil, err
+		}
+		return restorePower, nil
+	case faultBitRot:
+		return t.injectBitRot(name, planned.random)
+	case faultClockSkew:
+		return t.skewClock(name, planned.random)
+	}
+	return nil, fmt.Errorf("unknown fault kind %q", planned.Kind)
+}
+
+// healWriteErrors gives a node that exits because of a write error the time to do so.
+func (t *testbed) healWriteErrors(name string, err error) error {
+	if slices.Contains(t.coordinators, name) {
+		time.Sleep(time.Second)
+	}
+	return err
+}
+
+func (t *testbed) findProcess(name string) int {
+	for pid, running := range t.listProcesses() {
+		if running == name {
+			return pid
+		}
+	}
+	return -1
+}
+
+func (t *testbed) recordCrash(name string, since Time) {
+	t.recorder.recordFault(Fault{Kind: faultCrash, Nodes: []string{name}, Start: since, End: getTime()})
+}
+
+// takeSnapshot copies a node's data directory while the node is paused.
+func (t *testbed) takeSnapshot(name string) (snapshot string, err error) {
+	start := getTime()
+	if t.PauseNode(name) == nil {
+		defer func() {
+			err = errors.Join(err, t.ResumeNode(name))
+			t.recorder.recordFault(Fault{Kind: faultPause, Nodes: []string{name}, Start: start, End: getTime()})
+		}()
+	}
+	time.Sleep(signalDelay)
+	snapshot = filepath.Join(filepath.Dir(t.GetManifestPath()), "snapshot-"+name)
+	return snapshot, os.CopyFS(snapshot, os.DirFS(t.nodes[name].DataDirectory))
+}
+
+// startClone runs a second peer with the same identity. Its disk is discarded afterwards.
+func (t *testbed) startClone(name, snapshot string) (heal, error) {
+	command := t.nodes[name].Command
+	clone := exec.Command(command[0], append(slices.Clone(command[1:]), "--data-directory="+snapshot)...)
+	clone.SysProcAttr = newCloneAttributes()
+	return func() error {
+		_ = clone.Process.Kill() // One of the two processes may have exited.
+		_ = clone.Wait()
+		return nil
+	}, clone.Start()
+}
+
+// injectBitRot flips bits in a running node's files. A server's damaged disk is replaced when the fault ends.
+func (t *testbed) injectBitRot(name string, random *rand.Rand) (heal, error) {
+	isPeer := t.isPeer(name)
+	var paths []string
+	_ = filepath.WalkDir(t.nodes[name].DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && (!isPeer || strings.HasSuffix(path, ".pack")) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	for count := 0; count < rottenBitCount && len(paths) > 0; count++ {
+		if err := flipBit(paths[random.IntN(len(paths))], random); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if isPeer {
+		return healNothing, nil
+	}
+	// A server reads most of its files only when it starts.
+	start := getTime()
+	return func() error {
+		defer func() {
+			t.recorder.recordFault(Fault{Kind: faultKill, Nodes: []string{name}, Start: start, End: getTime()})
+		}()
+		return errors.Join(t.replaceDisk(name, ""), t.ensureRunning(context.Background(), name))
+	}, errors.Join(t.KillNode(name), t.StartNode(name))
+}
+
+func (t *testbed) isPeer(name string) bool { return t.samplers[name] != nil }
+
+func flipBit(path string, random *rand.Rand) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	offset, value := random.Int64N(info.Size()), []byte{0}
+	if count, _ := file.ReadAt(value, offset); count == 0 {
+		return nil // The file was truncated meanwhile.
+	}
+	value[0] ^= 1 << random.IntN(8)
+	if _, err = file.WriteAt(value, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// skewClock shifts the wall clock of a running node that was built by BuildSkewableExecutable.
+func (t *testbed) skewClock(name string, random *rand.Rand) (heal, error) {
+	offset := drawDuration(random, time.Minute, 72*time.Hour)
+	if random.IntN(2) == 0 {
+		offset = -offset
+	}
+	path := t.nodes[name].DataDirectory + clockOffsetSuffix
+	return func() error { return os.Remove(path) }, os.Symlink(fmt.Sprint(int64(offset.Seconds())), path)
+}
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}

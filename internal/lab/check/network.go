@@ -1,0 +1,172 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+const proxyBufferBytes = 32 << 10
+
+// partition holds back the bytes between the sides of a fault: those that its nodes send, receive, or both.
+type partition struct {
+	fault                          Fault
+	blocksOutgoing, blocksIncoming bool
+}
+
+func (p *partition) blocks(sender, receiver string) bool {
+	return sender != "" && receiver != "" && p.fault.separates(sender, receiver) &&
+		(p.blocksOutgoing && p.fault.affects(sender) || p.blocksIncoming && p.fault.affects(receiver))
+}
+
+// network runs a TCP proxy on each server's advertised address. As on a real network, bytes that a partition held back
+// arrive late if their connection outlives it.
+type network struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+	// listProcesses returns the name of each running node by process ID.
+	listProcesses func() map[int]string
+
+	partitionCount atomic.Int32
+	mutex          sync.Mutex
+	partitions     []*partition
+	// healed is closed and replaced when a partition ends.
+	healed chan struct{}
+
+	ownersMutex sync.Mutex
+	ownersTime  Time
+	owners      map[[2]int]string
+}
+
+func newNetwork(listProcesses func() map[int]string) *network {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &network{ctx: ctx, cancel: cancel, listProcesses: listProcesses, healed: make(chan struct{})}
+}
+
+func (n *network) close() {
+	n.cancel()
+	n.group.Wait()
+}
+
+// addPartition returns the function that heals it.
+func (n *network) addPartition(added *partition) func() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.partitions = append(n.partitions, added)
+	n.partitionCount.Add(1)
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.partitions = slices.DeleteFunc(n.partitions, func(p *partition) bool { return p == added })
+		n.partitionCount.Add(-1)
+		close(n.healed)
+		n.healed = make(chan struct{})
+	}
+}
+
+func (n *network) waitForRoute(sender, receiver func() string) {
+	for n.partitionCount.Load() > 0 && n.ctx.Err() == nil {
+		from, to := sender(), receiver()
+		n.mutex.Lock()
+		isBlocked, healed := slices.ContainsFunc(n.partitions, func(p *partition) bool { return p.blocks(from, to) }), n.healed
+		n.mutex.Unlock()
+		if !isBlocked {
+			return
+		}
+		select {
+		case <-healed:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+func (n *network) startProxy(server, advertisedAddress, listenAddress string) error {
+	listener, err := net.Listen("tcp", advertisedAddress)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(n.ctx, func() { listener.Close() })
+	n.group.Go(func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.group.Go(func() { n.relayConnection(client, server, listenAddress) })
+		}
+	})
+	return nil
+}
+
+func (n *network) relayConnection(client net.Conn, server, listenAddress string) {
+	defer client.Close()
+	acceptTime, ports := getTime(), [2]int{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}
+	getClient := sync.OnceValue(func() string { return n.findOwner(ports, acceptTime) })
+	getServer := func() string { return server }
+	n.waitForRoute(getClient, getServer)
+	upstream, err := net.Dial("tcp", listenAddress)
+	if err != nil {
+		return
+	}
+	closeBoth := func() { client.Close(); upstream.Close() }
+	defer context.AfterFunc(n.ctx, closeBoth)()
+	copyBytes := func(source, destination net.Conn, sender, receiver func() string) {
+		defer closeBoth()
+		buffer := make([]byte, proxyBufferBytes)
+		for {
+			count, readErr := source.Read(buffer)
+			n.waitForRoute(sender, receiver)
+			if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+				return
+			}
+		}
+	}
+	n.group.Go(func() { copyBytes(upstream, client, getServer, getClient) })
+	copyBytes(client, upstream, getClient, getServer)
+}
+
+// findOwner returns the node that dialed the connection with the given local and remote ports, or "" for another
+// process. All nodes share one IP address, so the answer comes from /proc.
+func (n *network) findOwner(ports [2]int, acceptTime Time) string {
+	n.ownersMutex.Lock()
+	defer n.ownersMutex.Unlock()
+	// A read of /proc/net/tcp can skip a row while other sockets close, so a missing one is looked for twice.
+	for attempt := 0; attempt < 2 && (n.ownersTime < acceptTime || n.owners[ports] == ""); attempt++ {
+		n.ownersTime, n.owners = getTime(), readSocketOwners(n.listProcesses())
+	}
+	return n.owners[ports]
+}
+
+func readSocketOwners(processes map[int]string) map[[2]int]string {
+	ownersByLink := map[string]string{}
+	for pid, name := range processes {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The process may have exited.
+		for _, path := range paths {
+			if link, err := os.Readlink(path); err == nil {
+				ownersByLink[link] = name
+			}
+		}
+	}
+	parsePort := func(address string) int {
+		port, _ := strconv.ParseUint(address[strings.IndexByte(address, ':')+1:], 16, 16)
+		return int(port)
+	}
+	owners := map[[2]int]string{}
+	table, _ := os.ReadFile("/proc/net/tcp") // TestPartitionBlocksOneDirection fails if it is unreadable.
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > 9 {
+			if owner := ownersByLink["socket:["+fields[9]+"]"]; owner != "" {
+				owners[[2]int{parsePort(fields[1]), parsePort(fields[2])}] = owner
+			}
+		}
+	}
+	return owners
+}

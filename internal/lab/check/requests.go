@@ -1,0 +1,154 @@
+package check
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	requestTimeout  = 40 * time.Second
+	maxMessageBytes = 300
+	maxAnswerBytes  = 2 * maxFileBytes
+)
+
+// file is content that the workload uses.
+type file struct {
+	key     FileKey
+	sha256  string
+	content []byte
+}
+
+// request describes one operation. A range covers length bytes from offset.
+type request struct {
+	method         Method
+	file           *file
+	gatewayIndex   int
+	offset, length int
+	isAudit        bool
+}
+
+func (w *Workload) exchange(method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+w.options.Token)
+	if byteRange != "" {
+		httpRequest.Header.Set("Range", byteRange)
+	}
+	response, err := w.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	return response, answer, err
+}
+
+// send performs and records one request, without retries, and returns its status.
+func (w *Workload) send(r request) int {
+	method, url, byteRange := http.MethodGet, w.options.Gateways[r.gatewayIndex]+"/v1/files/"+r.file.sha256, ""
+	var body []byte
+	switch r.method {
+	case MethodPut:
+		method, url, body = http.MethodPut, w.options.Gateways[r.gatewayIndex]+"/v1/files", r.file.content
+	case MethodDelete:
+		method = http.MethodDelete
+	case MethodHead:
+		method = http.MethodHead
+	case MethodRange:
+		byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.offset+r.length-1)
+	case MethodGet:
+	}
+	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
+	response, answer, err := w.exchange(method, url, byteRange, body) //nolint:bodyclose // exchange closes it.
+	operation.End = getTime()
+	var networkError *net.OpError
+	switch {
+	case response == nil && errors.As(err, &networkError) && networkError.Op == "dial":
+		operation.Status = statusNotSent
+	case err != nil:
+		operation.Message = err.Error()
+		if response != nil && r.method >= MethodGet && isSuccess(response.StatusCode) {
+			operation.Message = truncatedBodyMessage
+		}
+	case isSuccess(response.StatusCode):
+		operation.Status, operation.IsCacheHit = response.StatusCode, response.Header.Get("X-Cache") == "hit"
+		operation.Mismatch = describeMismatch(r, response, answer)
+	default:
+		if operation.Status = response.StatusCode; operation.Status != http.StatusNotFound {
+			operation.Message = strings.TrimSpace(string(answer[:min(len(answer), maxMessageBytes)]))
+		}
+	}
+	w.recorder.record(func(h *History) { h.Operations = append(h.Operations, operation) })
+	if operation.Status != statusNotSent {
+		w.operationCount.Add(1)
+	}
+	return operation.Status
+}
+
+const truncatedBodyMessage = "the body ended early"
+
+func isSuccess(status int) bool { return status/100 == 2 }
+
+// describeMismatch compares a successful answer with the content. It returns "" when the answer is exact.
+func describeMismatch(r request, response *http.Response, answer []byte) string {
+	expected, expectedStatus, expectedRange := r.file.content, http.StatusOK, ""
+	switch r.method {
+	case MethodDelete:
+		return ""
+	case MethodPut:
+		var stored struct {
+			SHA256 string `json:"sha256"`
+			Size   int    `json:"size"`
+		}
+		if json.Unmarshal(answer, &stored) != nil || stored.SHA256 != r.file.sha256 || stored.Size != len(expected) {
+			return fmt.Sprintf("acknowledgement is %.200q; expected hash %s and size %d", answer, r.file.sha256, len(expected))
+		}
+		return ""
+	case MethodRange:
+		expectedStatus, expectedRange = http.StatusPartialContent, fmt.Sprintf("bytes %d-%d/%d", r.offset, r.offset+r.length-1, len(expected))
+		expected = expected[r.offset : r.offset+r.length]
+	case MethodGet, MethodHead:
+	}
+	switch {
+	case response.StatusCode != expectedStatus || response.Header.Get("Content-Range") != expectedRange:
+		return fmt.Sprintf("status %d with Content-Range %q; expected %d with %q", response.StatusCode, response.Header.Get("Content-Range"), expectedStatus, expectedRange)
+	case response.ContentLength != int64(len(expected)):
+		return fmt.Sprintf("Content-Length is %d; expected %d", response.ContentLength, len(expected))
+	case response.Header.Get("ETag") != `"`+r.file.sha256+`"`:
+		return fmt.Sprintf("ETag is %s; expected %s", response.Header.Get("ETag"), r.file.sha256)
+	case r.method != MethodHead && !bytes.Equal(answer, expected):
+		return fmt.Sprintf("the %d bytes at offset %d differ from the upload", len(answer), r.offset)
+	}
+	return ""
+}
+
+// recordListing records the holders that the catalog claims for a file.
+func (w *Workload) recordListing(target *file, gatewayIndex int) {
+	listing := Listing{File: target.key, Start: getTime()}
+	response, answer, err := w.exchange(http.MethodGet, w.options.Gateways[gatewayIndex]+"/v1/files/"+target.sha256+"/copies", "", nil) //nolint:bodyclose // exchange closes it.
+	var result struct {
+		Copies []struct {
+			Peer string `json:"peer"`
+		} `json:"copies"`
+	}
+	if err != nil || response.StatusCode != http.StatusOK || json.Unmarshal(answer, &result) != nil {
+		return
+	}
+	listing.End = getTime()
+	for _, holder := range result.Copies {
+		listing.Peers = append(listing.Peers, holder.Peer)
+	}
+	w.recorder.record(func(h *History) { h.Listings = append(h.Listings, listing) })
+}

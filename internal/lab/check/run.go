@@ -1,0 +1,202 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+)
+
+// Options describes a campaign of local runs, one per seed.
+type Options struct {
+	// Directory receives one directory per seed, which is removed if the seed passes and KeepsAll is false.
+	Directory string
+	KeepsAll  bool
+	// Executable is the holdfast program. The default is the one beside the running program.
+	Executable string
+	FirstSeed  uint64
+	SeedCount  int
+	// Parallelism is the number of clusters that run at once.
+	Parallelism int
+	// Each seed runs faults for Duration, and after that until it has sent MinOperations requests.
+	Duration            time.Duration
+	MinOperations       int64
+	ReadRate, WriteRate float64
+	// Scenarios limits the faults to these kinds or kind:target pairs. Empty means all.
+	Scenarios []string
+	// UsesLoopDisks gives each node its own file system, for power loss and full and stalled disks. It needs root.
+	UsesLoopDisks bool
+	// SkewsClocks needs an Executable from BuildSkewableExecutable.
+	SkewsClocks  bool
+	RecoveryTime time.Duration
+	// ConvergenceTimeout is how long after the last fault the audit may keep failing.
+	ConvergenceTimeout time.Duration
+	Logger             *slog.Logger
+}
+
+// NewDefaultOptions returns the options of one short run.
+func NewDefaultOptions() Options {
+	return Options{
+		FirstSeed: 1, SeedCount: 1, Parallelism: max(1, runtime.NumCPU()/2), Duration: time.Minute, ReadRate: 6000, WriteRate: 200,
+		RecoveryTime: DefaultRecoveryTime, ConvergenceTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// Validate returns an error that names the first invalid option.
+func (o *Options) Validate() error {
+	switch {
+	case runtime.GOOS != "linux":
+		return fmt.Errorf("local fault injection on %s: %w", runtime.GOOS, errors.ErrUnsupported)
+	case o.SeedCount < 1 || o.Parallelism < 1:
+		return fmt.Errorf("seeds is %d and parallel is %d; expected at least 1", o.SeedCount, o.Parallelism)
+	case !(o.ReadRate > 0 && o.WriteRate > 0):
+		return fmt.Errorf("read rate is %v and write rate is %v; expected positive rates", o.ReadRate, o.WriteRate)
+	case o.UsesLoopDisks && os.Geteuid() != 0:
+		return errors.New("loop disks need root")
+	}
+	for _, name := range o.Scenarios {
+		single := *o
+		if single.Scenarios = []string{name}; len(listScenarios(&single)) == 0 {
+			single.Scenarios = nil
+			return fmt.Errorf("fault is %q; expected one of %v, with or without its target", name, listScenarios(&single))
+		}
+	}
+	return nil
+}
+
+// RunCampaign runs every seed and returns the merged report. An error means that the checker itself failed.
+func RunCampaign(ctx context.Context, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	total := newReport()
+	var (
+		mutex  sync.Mutex
+		group  errgroup.Group
+		result error
+	)
+	group.SetLimit(options.Parallelism)
+	for index := range options.SeedCount {
+		seed := options.FirstSeed + uint64(index)
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			report, err := runSeed(ctx, &options, seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				result = errors.Join(result, fmt.Errorf("seed %d: %w", seed, err))
+				options.Logger.Error("seed failed to run", "seed", seed, "error", err)
+				return nil
+			}
+			options.Logger.Info("seed finished", "seed", seed, "operations", report.Operations, "violations", report.Violations)
+			total.merge(report)
+			return nil
+		})
+	}
+	err := group.Wait()
+	return total, errors.Join(result, err)
+}
+
+func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error) {
+	directory := filepath.Join(options.Directory, fmt.Sprint("seed-", seed))
+	if err := errors.Join(os.MkdirAll(options.Directory, 0o700), os.Mkdir(directory, 0o700)); err != nil {
+		return nil, err
+	}
+	historyDirectory := filepath.Join(directory, "history")
+	recorder, err := NewRecorder(historyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := startTestbed(ctx, options, shapes[seed%uint64(len(shapes))], directory, recorder)
+	if err != nil {
+		return nil, errors.Join(err, recorder.Close())
+	}
+	report, err := cluster.exercise(ctx, seed, historyDirectory)
+	if err = errors.Join(err, cluster.stop(), recorder.Close()); err != nil {
+		return nil, err
+	}
+	report.SeedCount = 1
+	for index := range report.Examples {
+		report.Examples[index].Seed = seed
+	}
+	if report.ViolationCount > 0 || options.KeepsAll {
+		report.KeptDirectories = []string{directory}
+		return report, nil
+	}
+	return report, os.RemoveAll(directory)
+}
+
+// exercise runs the load with faults, then without, and then audits until the cluster has converged.
+func (t *testbed) exercise(ctx context.Context, seed uint64, historyDirectory string) (*Report, error) {
+	manifest := t.Manifest()
+	clusterFile, err := identity.LoadClusterFile(manifest.ClusterFile)
+	if err != nil {
+		return nil, err
+	}
+	workload := NewWorkload(t.recorder, WorkloadOptions{
+		Gateways: manifest.Gateways, Token: manifest.Token, Key: clusterFile.Key, Seed: seed, ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate,
+	})
+	var observers, clients sync.WaitGroup
+	observerContext, stopObservers := context.WithCancel(ctx)
+	defer observers.Wait()
+	defer stopObservers()
+	observers.Go(func() { RecordStalls(observerContext, t.recorder) })
+	for _, sampler := range t.samplers {
+		observers.Go(func() { _ = sampler.Run(observerContext) }) // The audit's samples report errors.
+	}
+	clientContext, stopClients := context.WithCancel(ctx)
+	clients.Go(func() { workload.Run(clientContext) })
+	scenarios, err := t.runFaults(ctx, seed, func(elapsed time.Duration) bool {
+		return elapsed >= t.options.Duration && workload.operationCount.Load() >= t.options.MinOperations
+	})
+	faultsEnd := getTime()
+	sleep(ctx, min(t.options.RecoveryTime, DefaultRecoveryTime)+time.Second)
+	stopClients()
+	clients.Wait()
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if err := t.restartCrashedNodes(ctx, faultsEnd); err != nil {
+			return nil, err
+		}
+		isLastAudit := getTime() > faultsEnd+t.options.ConvergenceTimeout
+		report, err := t.auditAndVerify(ctx, workload, historyDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if isLastAudit || report.Violations[RuleConvergence]+report.Violations[RulePhantomCopy] == 0 {
+			report.Scenarios = scenarios
+			return report, nil
+		}
+		sleep(ctx, 3*time.Second)
+	}
+}
+
+func (t *testbed) auditAndVerify(ctx context.Context, workload *Workload, historyDirectory string) (*Report, error) {
+	workload.Audit(ctx)
+	for _, sampler := range t.samplers {
+		if err := sampler.takeSample(); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(ctx.Err(), t.recorder.flush()); err != nil {
+		return nil, err
+	}
+	history, err := LoadHistory(historyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return Verify(history, VerifyOptions{RecoveryTime: t.options.RecoveryTime})
+}

@@ -1,0 +1,110 @@
+package check
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/peer"
+)
+
+const (
+	sampleInterval = 300 * time.Millisecond
+	// A process that is not scheduled for stallThreshold may have missed heartbeats, and so may its neighbors.
+	stallThreshold = 500 * time.Millisecond
+	stallPeriod    = 50 * time.Millisecond
+)
+
+func getFileKey(id crypt.FileID) FileKey { return FileKey(binary.BigEndian.Uint64(id[:])) }
+
+// Sampler records the intact copies in one peer's data directory.
+type Sampler struct {
+	recorder      *Recorder
+	name          string
+	dataDirectory string
+
+	// mutex is also held while a fault replaces the disk.
+	mutex  sync.Mutex
+	copies map[FileKey]bool
+}
+
+// NewSampler declares the peer in the history.
+func NewSampler(recorder *Recorder, name string, labels Peer, dataDirectory string) *Sampler {
+	recorder.record(func(h *History) {
+		if h.Peers == nil {
+			h.Peers = map[string]Peer{}
+		}
+		h.Peers[name] = labels
+	})
+	return &Sampler{recorder: recorder, name: name, dataDirectory: dataDirectory}
+}
+
+// Run samples until ctx ends. A failed inspection leaves a gap in the history; it returns the last such error if no
+// inspection succeeded.
+func (s *Sampler) Run(ctx context.Context) error {
+	hasSample := false
+	for {
+		err := s.takeSample()
+		hasSample = hasSample || err == nil
+		if !sleep(ctx, sampleInterval) {
+			if hasSample {
+				return nil
+			}
+			return err
+		}
+	}
+}
+
+func (s *Sampler) takeSample() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sample := Sample{Peer: s.name, Start: getTime(), IsFull: s.copies == nil}
+	statuses, err := peer.Inspect(s.dataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("inspect %s: %w", s.name, err)
+	}
+	sample.End = getTime()
+	copies := make(map[FileKey]bool, len(statuses))
+	for _, status := range statuses {
+		if key := getFileKey(status.FileID); status.Intact && !copies[key] {
+			if copies[key] = true; !s.copies[key] {
+				sample.Added = append(sample.Added, key)
+			}
+		}
+	}
+	for key := range s.copies {
+		if !copies[key] {
+			sample.Removed = append(sample.Removed, key)
+		}
+	}
+	s.copies = copies
+	s.recorder.record(func(h *History) { h.Samples = append(h.Samples, sample) })
+	return nil
+}
+
+// RecordStalls records each time that this process was not scheduled as a fault of the nodes, or of every node, until
+// ctx ends. A local run has its proxies in this process, so there such a stall is a real partition.
+func RecordStalls(ctx context.Context, recorder *Recorder, nodes ...string) {
+	for last := getTime(); sleep(ctx, stallPeriod); {
+		now := getTime()
+		if now-last > stallThreshold {
+			recorder.recordFault(Fault{Kind: faultMachineStall, Nodes: nodes, Start: last, End: now})
+		}
+		last = now
+	}
+}
+
+// sleep reports whether the duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}

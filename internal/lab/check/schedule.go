@@ -1,0 +1,192 @@
+package check
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The sets of nodes that a scenario can hit.
+const (
+	targetPeer            = "peer"
+	targetPeers           = "peers"
+	targetMostGroups      = "all-but-two-groups"
+	targetAllPeers        = "all-peers"
+	targetGateway         = "gateway"
+	targetAllGateways     = "all-gateways"
+	targetCoordinator     = "coordinator"
+	targetLeader          = "leader"
+	targetQuorum          = "quorum"
+	targetAllCoordinators = "all-coordinators"
+	targetEverything      = "everything"
+	// targetSite is one node of each server role and a third of the peers.
+	targetSite = "site"
+)
+
+// scenario is a kind of fault and the set of nodes that it hits.
+type scenario struct{ kind, target string }
+
+func (s scenario) String() string { return s.kind + ":" + s.target }
+
+// listScenarios repeats a scenario to raise its frequency.
+func listScenarios(options *Options) (scenarios []scenario) {
+	add := func(kind string, targets ...string) {
+		for _, target := range targets {
+			scenarios = append(scenarios, scenario{kind, target})
+		}
+	}
+	for _, kind := range []string{faultKill, faultPause} {
+		add(kind, targetPeers, targetPeers, targetMostGroups, targetGateway, targetAllGateways, targetLeader, targetQuorum, targetAllCoordinators)
+	}
+	add(faultKill, targetAllPeers, targetEverything)
+	for _, kind := range []string{faultPartition, faultOneWay} {
+		add(kind, targetPeers, targetGateway, targetLeader, targetAllCoordinators, targetSite)
+	}
+	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
+		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
+	}
+	add(faultClonedDisk, targetPeer)
+	if options.UsesLoopDisks {
+		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything)
+		add(faultFullDisk, targetPeers, targetGateway, targetCoordinator)
+		add(faultStalledDisk, targetPeers, targetGateway, targetLeader)
+	}
+	if options.SkewsClocks {
+		add(faultClockSkew, targetPeers, targetGateway, targetLeader)
+	}
+	if len(options.Scenarios) == 0 {
+		return scenarios
+	}
+	return slices.DeleteFunc(scenarios, func(s scenario) bool {
+		return !slices.Contains(options.Scenarios, s.String()) && !slices.Contains(options.Scenarios, s.kind)
+	})
+}
+
+func drawNodes(random *rand.Rand, nodes []string, count int) []string {
+	nodes = slices.Clone(nodes)
+	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:count]
+}
+
+func (t *testbed) selectNodes(random *rand.Rand, target string) []string {
+	switch target {
+	case targetPeer:
+		return drawNodes(random, t.peers, 1)
+	case targetPeers:
+		return drawNodes(random, t.peers, 2+random.IntN(len(t.peers)*2/3-1))
+	case targetMostGroups:
+		spared := drawNodes(random, t.peers, 2)
+		return slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool {
+			return t.labels[peer] == t.labels[spared[0]] || t.labels[peer] == t.labels[spared[1]]
+		})
+	case targetAllPeers:
+		return t.peers
+	case targetGateway:
+		return drawNodes(random, t.gateways, 1)
+	case targetAllGateways:
+		return t.gateways
+	case targetCoordinator:
+		return drawNodes(random, t.coordinators, 1)
+	case targetLeader:
+		return []string{t.findLeader(1 + random.IntN(shardCount))}
+	case targetQuorum:
+		return drawNodes(random, t.coordinators, len(t.coordinators)/2+1)
+	case targetAllCoordinators:
+		return t.coordinators
+	case targetSite:
+		return slices.Concat(drawNodes(random, t.peers, len(t.peers)/3), t.selectNodes(random, targetGateway), t.selectNodes(random, targetLeader))
+	}
+	return slices.Concat(t.peers, t.gateways, t.coordinators)
+}
+
+// planInjection returns false if the scenario cannot run beside the faults of busyNodes.
+func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes map[string]bool) (injection, bool) {
+	planned := injection{
+		Fault: Fault{Kind: selected.kind, Nodes: t.selectNodes(random, selected.target)}, scenario: selected.String(),
+		delay: drawDuration(random, 0, 2*time.Second), duration: drawDuration(random, 200*time.Millisecond, 8*time.Second),
+		random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+	}
+	if faultEffects[selected.kind]&cutsLinks != 0 {
+		// Half of the partitions are partial: the nodes lose only one role, or one gateway.
+		if selected.target != targetSite && random.IntN(2) == 0 {
+			sides := [][]string{t.gateways, t.selectNodes(random, targetGateway)}
+			if !t.isPeer(planned.Nodes[0]) {
+				sides = append(sides, t.coordinators)
+			}
+			if selected.target == targetGateway {
+				sides = append(sides, t.peers)
+			}
+			planned.Others = slices.DeleteFunc(slices.Clone(sides[random.IntN(len(sides))]), planned.affects)
+		}
+		return planned, true
+	}
+	if slices.ContainsFunc(planned.Nodes, func(name string) bool { return busyNodes[name] }) {
+		return planned, false
+	}
+	if faultEffects[selected.kind]&altersDisk != 0 && slices.Contains(t.coordinators, planned.Nodes[0]) {
+		if len(t.coordinators) == 1 || t.isCoordinatorDiskSuspect.Swap(true) {
+			return planned, false
+		}
+	}
+	for _, name := range planned.Nodes {
+		busyNodes[name] = true
+	}
+	return planned, true
+}
+
+// runFaults runs episodes of one to three overlapping faults until isDone returns true. It returns how often each
+// scenario ran. Scenarios are drawn without replacement, so that few runs cover them all.
+func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapsed time.Duration) bool) (map[string]int64, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	counts := map[string]int64{}
+	var deck []scenario
+	start := getTime()
+	for sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
+		if t.isCoordinatorDiskSuspect.Load() && t.areReplicasRecovered() {
+			t.isCoordinatorDiskSuspect.Store(false)
+		}
+		episodeStart, busyNodes := getTime(), map[string]bool{}
+		var episode []injection
+		for range 1 + random.IntN(3) {
+			if len(deck) == 0 {
+				deck = listScenarios(t.options)
+				random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			}
+			if planned, ok := t.planInjection(random, deck[0], busyNodes); ok {
+				episode = append(episode, planned)
+			}
+			deck = deck[1:]
+		}
+		var group errgroup.Group
+		for _, planned := range episode {
+			counts[planned.scenario]++
+			planned.Start = episodeStart
+			group.Go(func() error { return t.runInjection(ctx, planned) })
+		}
+		if err := group.Wait(); err != nil {
+			return counts, err
+		}
+		if len(episode) > 0 {
+			sleep(ctx, drawDuration(random, 0, 4*time.Second))
+		}
+		if err := t.restartCrashedNodes(ctx, episodeStart); err != nil {
+			return counts, err
+		}
+	}
+	return counts, ctx.Err()
+}
+
+func (t *testbed) restartCrashedNodes(ctx context.Context, since Time) error {
+	for name := range t.nodes {
+		if !t.IsNodeRunning(name) {
+			if err := t.ensureRunning(ctx, name); err != nil {
+				return err
+			}
+			t.recordCrash(name, since)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+const (
+	heartbeatInterval = 700 * time.Millisecond
+	shardCount        = 2
+	maxVolumeBytes    = 1 << 20
+	readinessTimeout  = 30 * time.Second
+)
+
+// shape is the part of a run's configuration that its seed selects.
+type shape struct {
+	Settings
+	peerCount, gatewayCount, coordinatorCount int
+}
+
+// shapes mix the defaults with small limits and short departure timeouts, so that limit, expiry and rejoining occur.
+var shapes = []shape{
+	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3},
+	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3},
+	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3},
+	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 2, 5},
+	{Settings{Target: 4, Spare: 2, Floor: 2, DepartureTimeout: 4 * time.Second}, 12, 2, 1},
+}
+
+// testbed is a local cluster with proxies in front of its servers and samplers on its peers' disks.
+type testbed struct {
+	*localcluster.Cluster
+	shape
+	options  *Options
+	recorder *Recorder
+	network  *network
+
+	// The maps and slices do not change after startTestbed.
+	nodes                         map[string]localcluster.Node
+	disks                         map[string]loopDisk
+	samplers                      map[string]*Sampler
+	labels                        map[string]Peer
+	peers, gateways, coordinators []string
+
+	// isCoordinatorDiskSuspect is set from a fault of a coordinator's disk until every replica has recovered. Commits are
+	// lost if every disk that had them is replaced, so such faults happen one at a time.
+	isCoordinatorDiskSuspect atomic.Bool
+}
+
+func startTestbed(ctx context.Context, options *Options, selected shape, directory string, recorder *Recorder) (*testbed, error) {
+	t := &testbed{
+		shape: selected, options: options, recorder: recorder,
+		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
+	}
+	t.network = newNetwork(t.listProcesses)
+	recorder.record(func(h *History) { h.Settings = &t.Settings })
+	settings := localcluster.NewDefaultSettings(t.coordinatorCount)
+	settings.Target, settings.Spare, settings.Floor = uint32(t.Target), uint32(t.Spare), uint32(t.Floor)
+	settings.DepartureTimeoutMs, settings.HeartbeatIntervalMs = t.DepartureTimeout.Milliseconds(), heartbeatInterval.Milliseconds()
+	settings.ShardCount, settings.MaxVolumeBytes = shardCount, maxVolumeBytes
+	// Six churn groups of several peers each, so that three peers are not always three groups.
+	peers := localcluster.GeneratePeers(t.peerCount)
+	for index, peer := range peers {
+		peer.Spec.TimeZoneMinutes, peer.Spec.Network = proto.Int32(int32(index%3*300)), fmt.Sprint("isp-", index%2)
+		t.labels[peer.Spec.Name] = Peer{TimeZone: fmt.Sprint(index % 3 * 5), Network: peer.Spec.Network}
+	}
+	var setupErr error
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Directory: directory, Executable: options.Executable, Settings: settings, Peers: peers,
+		GatewayCount: t.gatewayCount, CoordinatorCount: t.coordinatorCount,
+		EditNode: func(node *localcluster.Node) {
+			if setupErr == nil {
+				if setupErr = t.prepareNode(node); setupErr != nil {
+					cancel()
+				}
+			}
+		},
+	})
+	if err != nil {
+		return nil, errors.Join(setupErr, err, t.releaseResources())
+	}
+	t.Cluster = cluster
+	return t, nil
+}
+
+// prepareNode moves a node's data below its own disk, and a server's listener behind a proxy.
+func (t *testbed) prepareNode(node *localcluster.Node) error {
+	if t.options.UsesLoopDisks {
+		// The launcher refuses a new cluster whose nodes directory is not empty.
+		disk := loopDisk{mountPoint: filepath.Join(filepath.Dir(filepath.Dir(node.DataDirectory)), "disks", node.Name)}
+		if err := disk.create(); err != nil {
+			return err
+		}
+		t.disks[node.Name], node.DataDirectory = disk, filepath.Join(disk.mountPoint, "data")
+		node.Command = append(node.Command, "--data-directory="+node.DataDirectory)
+	}
+	if address := getFlag(*node, "--link-address="); address != "" {
+		listenAddress := strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
+		node.Command = append(node.Command, "--link-address="+listenAddress, "--advertise-address="+address)
+		if err := t.network.startProxy(node.Name, address, listenAddress); err != nil {
+			return err
+		}
+	}
+	switch node.Role {
+	case localcluster.RolePeer:
+		t.peers = append(t.peers, node.Name)
+		t.samplers[node.Name] = NewSampler(t.recorder, node.Name, t.labels[node.Name], node.DataDirectory)
+	case localcluster.RoleGateway:
+		if t.gateways = append(t.gateways, node.Name); len(t.gateways) == 2 {
+			node.Command = append(node.Command, "--cache-bytes=0")
+		}
+	default:
+		t.coordinators = append(t.coordinators, node.Name)
+	}
+	t.nodes[node.Name] = *node
+	return nil
+}
+
+func getFlag(node localcluster.Node, prefix string) string {
+	for _, argument := range node.Command {
+		if value, ok := strings.CutPrefix(argument, prefix); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+func (t *testbed) stop() error {
+	t.Stop()
+	return t.releaseResources()
+}
+
+func (t *testbed) releaseResources() (err error) {
+	t.network.close()
+	for _, disk := range t.disks {
+		err = errors.Join(err, disk.unmount())
+	}
+	return err
+}
+
+func (t *testbed) listProcesses() map[int]string {
+	processes := map[int]string{}
+	for _, node := range t.Manifest().Nodes {
+		if node.PID != 0 {
+			processes[node.PID] = node.Name
+		}
+	}
+	return processes
+}
+
+// lockDisk keeps the node's sampler, if it has one, off the disk until the returned function is called.
+func (t *testbed) lockDisk(name string) func() {
+	sampler := t.samplers[name]
+	if sampler == nil {
+		return func() {}
+	}
+	sampler.mutex.Lock()
+	return sync.OnceFunc(sampler.mutex.Unlock)
+}
+
+// replaceDisk kills a node and replaces its data with the source directory's, or with nothing if source is empty.
+func (t *testbed) replaceDisk(name, source string) error {
+	defer t.lockDisk(name)()
+	if err := t.WipeNode(name); err != nil || source == "" {
+		return err
+	}
+	return t.copyDirectory(t.nodes[name].DataDirectory, source)
+}
+
+func (t *testbed) copyDirectory(destination, source string) error {
+	if err := os.CopyFS(destination, os.DirFS(source)); err != nil || !t.options.UsesLoopDisks {
+		return err
+	}
+	return runProgram("sync", "--file-system", destination)
+}
+
+func runProgram(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, arguments, err, output)
+	}
+	return nil
+}
+
+func fetchText(url string) (string, bool) {
+	client := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get(url)
+	if err != nil {
+		return "", false
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return string(body), err == nil && response.StatusCode == http.StatusOK
+}
+
+// countGroups returns the number of a coordinator's Raft groups whose metric has the value.
+func (t *testbed) countGroups(coordinator, metric, value string) (count int) {
+	text, _ := fetchText("http://" + getFlag(t.nodes[coordinator], "--metrics-address=") + "/metrics")
+	for line := range strings.Lines(text) {
+		if strings.HasPrefix(line, metric+"{") && strings.HasSuffix(line, " "+value+"\n") {
+			count++
+		}
+	}
+	return count
+}
+
+// findLeader returns a coordinator that leads a shard, or the first one.
+func (t *testbed) findLeader(groupID int) string {
+	index := slices.IndexFunc(t.coordinators, func(name string) bool {
+		text, _ := fetchText("http://" + getFlag(t.nodes[name], "--metrics-address=") + "/metrics")
+		return strings.Contains(text, fmt.Sprintf("holdfast_raft_is_leader{group=\"%d\"} 1", groupID))
+	})
+	return t.coordinators[max(index, 0)]
+}
+
+func (t *testbed) areReplicasRecovered() bool {
+	return !slices.ContainsFunc(t.coordinators, func(name string) bool {
+		return t.countGroups(name, "holdfast_raft_recovering", "0") < shardCount+1
+	})
+}
+
+// ensureRunning starts a node that has no process, and waits for a gateway's readiness.
+func (t *testbed) ensureRunning(ctx context.Context, name string) error {
+	if !t.IsNodeRunning(name) {
+		if err := t.StartNode(name); err != nil {
+			return err
+		}
+	}
+	if address := getFlag(t.nodes[name], "--http-address="); address != "" {
+		// A gateway that stays unready is no longer excused, so the rules report it.
+		for deadline := getTime() + readinessTimeout; getTime() < deadline && sleep(ctx, 50*time.Millisecond); {
+			if _, ok := fetchText("http://" + address + "/healthz"); ok {
+				break
+			}
+		}
+	}
+	return nil
+}

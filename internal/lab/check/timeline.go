@@ -1,0 +1,234 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+)
+
+// The kinds of faults.
+const (
+	faultKill         = "kill"
+	faultPause        = "pause"
+	faultPartition    = "partition"
+	faultOneWay       = "one-way-partition"
+	faultPowerLoss    = "power-loss"
+	faultEmptyDisk    = "empty-disk"
+	faultOldDisk      = "old-disk"
+	faultClonedDisk   = "cloned-disk"
+	faultFullDisk     = "full-disk"
+	faultWriteErrors  = "write-errors"
+	faultStalledDisk  = "stalled-disk"
+	faultBitRot       = "bit-rot"
+	faultClockSkew    = "clock-skew"
+	faultMachineStall = "machine-stall"
+	// faultCrash is an exit that no fault caused.
+	faultCrash = "crash"
+)
+
+// effect is a set of consequences that a fault may have.
+type effect uint8
+
+const (
+	stopsService effect = 1 << iota
+	cutsLinks
+	dropsUnsynced
+	// altersDisk may destroy synced copies, or bring removed ones back.
+	altersDisk
+	anyOutage = stopsService | cutsLinks
+)
+
+var faultEffects = map[string]effect{
+	faultKill: stopsService, faultPause: stopsService, faultCrash: stopsService, faultMachineStall: stopsService,
+	faultPartition: cutsLinks, faultOneWay: cutsLinks,
+	faultFullDisk: stopsService, faultWriteErrors: stopsService, faultStalledDisk: stopsService,
+	faultPowerLoss: stopsService | dropsUnsynced,
+	faultEmptyDisk: stopsService | altersDisk, faultOldDisk: stopsService | altersDisk, faultClonedDisk: stopsService | altersDisk,
+	faultBitRot: altersDisk, faultClockSkew: 0,
+}
+
+func listSortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
+
+type interval struct{ start, end Time }
+
+func (i interval) overlaps(start, end Time) bool { return i.start <= end && start <= i.end }
+
+func (f *Fault) affects(node string) bool { return len(f.Nodes) == 0 || slices.Contains(f.Nodes, node) }
+
+// separates reports whether a partition has the two nodes on different sides.
+func (f *Fault) separates(a, b string) bool {
+	isOther := func(node string) bool {
+		return slices.Contains(f.Others, node) || len(f.Others) == 0 && !slices.Contains(f.Nodes, node)
+	}
+	return len(f.Nodes) == 0 || f.affects(a) && isOther(b) || f.affects(b) && isOther(a)
+}
+
+// timeline answers questions about faults.
+type timeline struct {
+	faults   []Fault
+	gateways []string
+	peers    map[string]Peer
+	// recoveryTime is how long after a fault's end its nodes may still be reconnecting.
+	recoveryTime time.Duration
+}
+
+// findFault reports whether a fault with one of the effects overlaps the interval and satisfies isRelevant.
+func (t *timeline) findFault(effects effect, start, end Time, isRelevant func(*Fault) bool) bool {
+	for index := range t.faults {
+		fault := &t.faults[index]
+		if fault.Start <= end && start <= fault.End && faultEffects[fault.Kind]&effects != 0 && isRelevant(fault) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *timeline) hasFault(node string, effects effect, start, end Time) bool {
+	return t.findFault(effects, start, end, func(f *Fault) bool { return f.affects(node) })
+}
+
+func (t *timeline) isPeer(node string) bool {
+	_, ok := t.peers[node]
+	return ok
+}
+
+func (t *timeline) isServer(node string) bool { return !t.isPeer(node) }
+
+func (t *timeline) isCoordinator(node string) bool {
+	return !t.isPeer(node) && !slices.Contains(t.gateways, node)
+}
+
+// wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.
+func (t *timeline) wasImpaired(isSelected func(string) bool, start, end Time) bool {
+	return t.findFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool {
+		return len(f.Nodes) == 0 || slices.ContainsFunc(f.Nodes, isSelected)
+	})
+}
+
+func (t *timeline) isQuiet(start, end Time) bool {
+	return !t.wasImpaired(func(string) bool { return true }, start, end)
+}
+
+// isReachable reports whether the gateway certainly had a route to the peer throughout. A peer is linked to two
+// gateways, so it has a route while at most one gateway is unusable.
+func (t *timeline) isReachable(gateway, peer string, start, end Time) bool {
+	start -= t.recoveryTime
+	if t.hasFault(gateway, stopsService, start, end) || t.hasFault(peer, stopsService, start, end) {
+		return false
+	}
+	unusableCount := 0
+	for _, relay := range t.gateways {
+		isCut := func(f *Fault) bool { return f.separates(relay, peer) || f.separates(relay, gateway) }
+		if t.hasFault(relay, stopsService, start, end) || t.findFault(cutsLinks, start, end, isCut) {
+			unusableCount++
+		}
+	}
+	return unusableCount < min(2, len(t.gateways))
+}
+
+// wasDown reports whether the node certainly could not answer throughout.
+func (t *timeline) wasDown(node string, start, end Time) bool {
+	return t.findFault(stopsService, start, end, func(f *Fault) bool {
+		return (f.Kind == faultKill || f.Kind == faultPause) && f.affects(node) && f.Injected <= start && end <= f.Healing
+	})
+}
+
+// listExpiries returns the periods in which the peer may have been expired or rejoining. Reconciliation needs the other
+// holders and a leader, so such a period lasts until the whole cluster has recovered. Outages of servers never start one.
+func (t *timeline) listExpiries(peer string, departureTimeout time.Duration) []interval {
+	var outages, expiries []interval
+	for _, fault := range t.faults {
+		if faultEffects[fault.Kind]&anyOutage == 0 || !fault.affects(peer) {
+			continue
+		}
+		if last := len(outages) - 1; last >= 0 && fault.Start <= outages[last].end {
+			outages[last].end = max(outages[last].end, fault.End+t.recoveryTime)
+		} else {
+			outages = append(outages, interval{fault.Start, fault.End + t.recoveryTime})
+		}
+	}
+	for _, outage := range outages {
+		if outage.end-outage.start < departureTimeout {
+			continue
+		}
+		for _, fault := range t.faults {
+			if fault.Start <= outage.end {
+				outage.end = max(outage.end, fault.End+t.recoveryTime)
+			}
+		}
+		// The departure dates from the peer's last heartbeat, which precedes the fault.
+		expiries = append(expiries, interval{outage.start + departureTimeout - min(departureTimeout/4, time.Minute), outage.end})
+	}
+	return expiries
+}
+
+// span is the life of one intact copy on one disk. The copy appeared between notBefore and from, and disappeared
+// between until and notAfter, which is maxTime if the last sample has it.
+type span struct {
+	peer                             string
+	notBefore, from, until, notAfter Time
+}
+
+func (s *span) isCertain(start, end Time) bool { return s.from <= start && end <= s.until }
+
+func (s *span) isPossible(start, end Time) bool { return s.notBefore <= end && start <= s.notAfter }
+
+// disks is what the samples show.
+type disks struct {
+	// spans of a file are in order of appearance.
+	spans   map[FileKey][]*span
+	samples map[string][]interval
+}
+
+func newDisks(samples []Sample, clockError time.Duration) *disks {
+	d := &disks{spans: map[FileKey][]*span{}, samples: map[string][]interval{}}
+	slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.Start, b.Start) })
+	openSpans := map[string]map[FileKey]*span{}
+	for _, sample := range samples {
+		current, previous := interval{sample.Start - clockError, sample.End + clockError}, interval{minTime, minTime}
+		if earlier := d.samples[sample.Peer]; len(earlier) > 0 {
+			previous = earlier[len(earlier)-1]
+		} else {
+			openSpans[sample.Peer] = map[FileKey]*span{}
+		}
+		d.samples[sample.Peer] = append(d.samples[sample.Peer], current)
+		open, removed := openSpans[sample.Peer], sample.Removed
+		if sample.IsFull {
+			missing := maps.Clone(open)
+			for _, key := range sample.Added {
+				delete(missing, key)
+			}
+			removed = listSortedKeys(missing)
+		}
+		for _, key := range removed {
+			if ended := open[key]; ended != nil {
+				ended.until, ended.notAfter = previous.start, current.end
+				delete(open, key)
+			}
+		}
+		for _, key := range sample.Added {
+			if open[key] == nil {
+				open[key] = &span{peer: sample.Peer, notBefore: previous.start, from: current.end, notAfter: maxTime}
+				d.spans[key] = append(d.spans[key], open[key])
+			}
+		}
+	}
+	for peer, open := range openSpans {
+		for _, remaining := range open {
+			remaining.until = d.samples[peer][len(d.samples[peer])-1].start
+		}
+	}
+	return d
+}
+
+// findNextSample returns the end of the peer's first sample that starts after the time, or maxTime.
+func (d *disks) findNextSample(peer string, after Time) Time {
+	samples := d.samples[peer]
+	index := sort.Search(len(samples), func(i int) bool { return samples[i].start > after })
+	if index == len(samples) {
+		return maxTime
+	}
+	return samples[index].end
+}

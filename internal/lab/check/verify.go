@@ -1,0 +1,272 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The rules, which docs/promises.md defines.
+const (
+	RuleAcknowledgement = "acknowledgement"
+	RuleExactRead       = "exact-read"
+	RuleNotFound        = "not-found"
+	RuleDeleteVisible   = "delete-visible"
+	RuleReadability     = "readability"
+	RuleNoDeletion      = "no-deletion"
+	RuleCopyLimit       = "copy-limit"
+	RuleFloor           = "floor"
+	RuleRepairStorm     = "repair-storm"
+	RulePhantomCopy     = "phantom-copy"
+	RuleConvergence     = "convergence"
+	RuleCrash           = "crash"
+)
+
+// DefaultRecoveryTime covers failure detection, an election and reconnection with one-second heartbeats.
+const DefaultRecoveryTime = 5 * time.Second
+
+// VerifyOptions holds what a history does not record.
+type VerifyOptions struct {
+	// Settings applies to a history that records none.
+	Settings Settings
+	// RecoveryTime is how long after a fault its nodes are still presumed unreachable.
+	RecoveryTime time.Duration
+	// ClockError bounds the difference between the clocks of the recording machines.
+	ClockError time.Duration
+	// ExplainedFile is a prefix of a file ID. The report includes that file's operations and copies.
+	ExplainedFile string
+}
+
+type verifier struct {
+	timeline
+	*disks
+	settings Settings
+	expiries map[string][]interval
+	origin   Time
+	report   *Report
+}
+
+// fileHistory is everything recorded about one file.
+type fileHistory struct {
+	key        FileKey
+	operations []*Operation
+	// puts and deletes are the periods in which writes may have taken effect; an unanswered one never ends.
+	puts, deletes []interval
+	// storedPuts and confirmedDeletes were acknowledged.
+	storedPuts, confirmedDeletes []interval
+	spans                        []*span
+	listing                      *Listing
+}
+
+// findCertainWrite returns the latest of the confirmed writes that ended before start and that none of the opposite
+// writes can follow, up to end, in any linearization.
+func findCertainWrite(confirmed, opposite []interval, start, end Time) (interval, bool) {
+	for _, write := range slices.Backward(confirmed) {
+		if write.end < start {
+			return write, !slices.ContainsFunc(opposite, func(i interval) bool { return i.overlaps(write.start, end) })
+		}
+	}
+	return interval{}, false
+}
+
+func (f *fileHistory) mustExist(start, end Time) bool {
+	_, ok := findCertainWrite(f.storedPuts, f.deletes, start, end)
+	return ok
+}
+
+func (f *fileHistory) mustBeAbsent(start, end Time) bool {
+	_, ok := findCertainWrite(f.confirmedDeletes, f.puts, start, end)
+	return ok
+}
+
+func (f *fileHistory) mayBeDeleted(start, end Time) bool {
+	return slices.ContainsFunc(f.deletes, func(i interval) bool { return i.overlaps(start, end) })
+}
+
+// Verify checks a history against every rule. It reorders the history and widens its times by the clock error.
+func Verify(history *History, options VerifyOptions) (*Report, error) {
+	settings := cmp.Or(history.Settings, &options.Settings)
+	switch {
+	case settings.Target < 1 || settings.DepartureTimeout <= 0:
+		return nil, fmt.Errorf("settings are %+v; expected a positive target and departure timeout", *settings)
+	case len(history.Operations) == 0 || len(history.Samples) == 0:
+		return nil, fmt.Errorf("the history has %d operations and %d disk samples; expected some of each", len(history.Operations), len(history.Samples))
+	}
+	for index := range history.Faults {
+		history.Faults[index].Start -= options.ClockError
+		history.Faults[index].End += options.ClockError
+	}
+	slices.SortFunc(history.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+	v := &verifier{
+		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, recoveryTime: options.RecoveryTime},
+		disks:    newDisks(history.Samples, options.ClockError),
+		settings: *settings, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
+	}
+	for peer := range v.peers {
+		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout)
+	}
+	v.checkFaults()
+	files := groupByFile(history, options.ClockError)
+	for _, key := range listSortedKeys(files) {
+		f := files[key]
+		f.spans = v.spans[key]
+		for _, operation := range f.operations {
+			v.checkOperation(f, operation)
+		}
+		v.checkRemovals(f)
+		v.checkCopyLimit(f)
+		v.checkFloor(f)
+		v.checkFinalState(f)
+		if options.ExplainedFile != "" && strings.HasPrefix(key.String(), strings.ToLower(fmt.Sprintf("%.16s", options.ExplainedFile))) {
+			v.explainFile(f)
+		}
+	}
+	v.checkFinalUploads(history.Operations)
+	return v.report, nil
+}
+
+func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHistory {
+	slices.SortFunc(history.Operations, func(a, b Operation) int { return cmp.Compare(a.Start, b.Start) })
+	files := map[FileKey]*fileHistory{}
+	for index := range history.Operations {
+		operation := &history.Operations[index]
+		operation.Start, operation.End = operation.Start-clockError, operation.End+clockError
+		f := files[operation.File]
+		if f == nil {
+			f = &fileHistory{key: operation.File, confirmedDeletes: []interval{{minTime, minTime}}}
+			files[f.key] = f
+		}
+		f.operations = append(f.operations, operation)
+		if operation.Status == statusNotSent || operation.Method > MethodDelete {
+			continue
+		}
+		possible, confirmed := &f.puts, &f.storedPuts
+		if operation.Method == MethodDelete {
+			possible, confirmed = &f.deletes, &f.confirmedDeletes
+		}
+		period := interval{operation.Start, maxTime}
+		if isSuccess(operation.Status) {
+			period.end = operation.End
+			*confirmed = append(*confirmed, period)
+		}
+		*possible = append(*possible, period)
+	}
+	for index, listing := range history.Listings {
+		if f := files[listing.File]; f != nil && (f.listing == nil || f.listing.Start < listing.Start) {
+			f.listing = &history.Listings[index]
+		}
+	}
+	return files
+}
+
+// require counts one application of a rule, and reports a violation unless isSatisfied.
+func (v *verifier) require(rule string, isSatisfied bool, key FileKey, at Time, describe func() string) {
+	if v.report.Checks[rule]++; !isSatisfied {
+		v.report.addViolation(Violation{Rule: rule, File: key.String(), Seconds: v.getSeconds(at), Message: describe()})
+	}
+}
+
+func (v *verifier) getSeconds(at Time) float64 {
+	return (at - v.origin).Round(time.Millisecond).Seconds()
+}
+
+func (v *verifier) describeOperation(o *Operation) string {
+	return strings.TrimSpace(fmt.Sprintf("%v at %s from %.3f to %.3f s: status %d (cache hit %t) %s%s",
+		o.Method, o.Gateway, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status, o.IsCacheHit, o.Mismatch, o.Message))
+}
+
+func (v *verifier) checkFaults() {
+	for _, fault := range v.faults {
+		v.report.Faults[v.nameFault(fault)]++
+		v.require(RuleCrash, fault.Kind != faultCrash, 0, fault.End, func() string { return fmt.Sprint(fault.Nodes, " exited without a fault") })
+	}
+}
+
+func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
+	if o.Status == statusNotSent {
+		return
+	}
+	v.report.Operations++
+	v.report.Answers[o.Method.String()+" "+describeStatus(o.Status)]++
+	describe := func() string { return v.describeOperation(o) }
+	isRead := o.Method >= MethodGet
+	switch {
+	case isSuccess(o.Status):
+		v.require(RuleExactRead, o.Mismatch == "", f.key, o.Start, describe)
+		if isRead {
+			v.checkDeleteVisibility(f, o)
+		} else if o.Method == MethodPut {
+			v.checkAcknowledgement(f, o)
+		}
+	case o.Status == http.StatusNotFound && isRead:
+		v.require(RuleNotFound, !f.mustExist(o.Start, o.End), f.key, o.Start, describe)
+	case o.Message == truncatedBodyMessage:
+		v.require(RuleExactRead, v.hasFault(o.Gateway, anyOutage, o.Start, o.End), f.key, o.Start, describe)
+	default:
+		// The only explicit error is 503, unless the gateway's own disk fails.
+		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable || v.hasFault(o.Gateway, stopsService, o.Start, o.End)
+		v.require(RuleExactRead, isExplicit, f.key, o.Start, describe)
+	}
+	if isRead && o.Method != MethodHead && f.mustExist(o.Start, o.End) {
+		v.checkReadability(f, o)
+	}
+}
+
+func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
+	if o.IsCacheHit {
+		v.report.Paths["cache hits"]++
+	}
+	isStale := f.mustBeAbsent(o.Start, o.End)
+	mayAffectLease := func(node string) bool { return node == o.Gateway || v.isCoordinator(node) }
+	if isStale && v.wasImpaired(mayAffectLease, o.Start, o.End) {
+		v.report.Paths["reads of deleted files at a gateway that may have had no lease"]++
+		return
+	}
+	v.require(RuleDeleteVisible, !isStale, f.key, o.Start, func() string { return v.describeOperation(o) })
+}
+
+func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
+	put, _ := findCertainWrite(f.storedPuts, f.deletes, o.Start, o.End)
+	for _, s := range f.spans {
+		// A copy that may predate a delete or an aborted upload may be of a dead generation.
+		if !s.isCertain(o.Start, o.End) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, o.End) ||
+			!v.isReachable(o.Gateway, s.peer, o.Start, o.End) {
+			continue
+		}
+		v.require(RuleReadability, isSuccess(o.Status), f.key, o.Start, func() string {
+			return fmt.Sprintf("%s had an intact copy and a route, but %s", s.peer, v.describeOperation(o))
+		})
+		return
+	}
+	if !isSuccess(o.Status) {
+		v.report.Paths["failed reads without a provably reachable holder"]++
+	}
+}
+
+// mayBeDeadGeneration reports whether a copy may belong to a generation that was deleted or aborted before the time.
+// Disks show file IDs, not generations. A holder that had no fault has received the current one or removed its copy.
+func (v *verifier) mayBeDeadGeneration(f *fileHistory, s *span, before Time) bool {
+	for _, put := range f.puts {
+		// The gateway may abort and retry within one request.
+		mayHaveDied := put.end == maxTime || f.mayBeDeleted(put.start, before) || !v.isQuiet(put.start, put.end)
+		if put.start < before && mayHaveDied && (len(f.puts) > 1 || v.wasImpaired(v.isServer, put.start, put.end)) &&
+			!v.isQuiet(min(put.start, s.notBefore), before) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkFinalUploads requires that every gateway accepted the last upload of the audit.
+func (v *verifier) checkFinalUploads(operations []Operation) {
+	isChecked := map[string]bool{}
+	for _, o := range slices.Backward(operations) {
+		if o.IsAudit && o.Method == MethodPut && !isChecked[o.Gateway] {
+			isChecked[o.Gateway] = true
+			v.require(RuleConvergence, isSuccess(o.Status), o.File, o.Start, func() string { return v.describeOperation(&o) })
+		}
+	}
+}

@@ -1,0 +1,267 @@
+package check
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	requiredGroupCount = 3
+	// repairLatency is how long after a file was below the floor its new copy may still appear.
+	repairLatency = 5 * time.Second
+)
+
+// spread counts the distinct labels of a set of peers.
+type spread struct{ groups, timeZones, networks int }
+
+func (v *verifier) countSpread(peers []string) spread {
+	groups, timeZones, networks := map[Peer]bool{}, map[string]bool{}, map[string]bool{}
+	for _, name := range peers {
+		labels := v.peers[name]
+		groups[labels], timeZones[labels.TimeZone], networks[labels.Network] = true, true, true
+	}
+	return spread{len(groups), len(timeZones), len(networks)}
+}
+
+func (v *verifier) wasDestroyed(s *span, effects effect) bool {
+	return s.notAfter != maxTime && v.hasFault(s.peer, effects, s.until, s.notAfter)
+}
+
+func (v *verifier) wasRestored(s *span) bool {
+	return v.hasFault(s.peer, altersDisk, s.notBefore, s.from)
+}
+
+func (v *verifier) mayBeExpired(peer string, start, end Time) bool {
+	return slices.ContainsFunc(v.expiries[peer], func(i interval) bool { return i.overlaps(start, end) })
+}
+
+// checkAcknowledgement requires three churn groups among the peers that can have had a synced copy at the answer.
+func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
+	// A put that is concurrent with another may share that one's confirmations.
+	confirmationStart := o.Start
+	for _, put := range f.puts {
+		if put.overlaps(o.Start, o.End) {
+			confirmationStart = min(confirmationStart, put.start)
+		}
+	}
+	var holders []string
+	peers := listSortedKeys(v.peers)
+	for _, peer := range peers {
+		sampled := v.findNextSample(peer, o.End)
+		if f.mayBeDeleted(o.Start, sampled) {
+			return
+		}
+		hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool {
+			wasUnsynced := v.wasDestroyed(s, dropsUnsynced) && !v.wasDestroyed(s, altersDisk) && f.mustExist(s.notAfter, s.notAfter) &&
+				!f.mayBeDeleted(o.Start, s.notAfter) && !v.mayBeExpired(peer, o.Start, s.notAfter)
+			return s.peer == peer && s.isPossible(confirmationStart, o.End) && !wasUnsynced
+		})
+		isUnobserved := sampled == maxTime || v.hasFault(peer, altersDisk, confirmationStart, sampled)
+		if (hasCopy || isUnobserved) && !v.wasDown(peer, confirmationStart, o.End) {
+			holders = append(holders, peer)
+		}
+	}
+	actual, available := v.countSpread(holders), v.countSpread(peers)
+	isSatisfied := actual.groups >= requiredGroupCount
+	if v.isQuiet(minTime, o.End) {
+		isSatisfied = isSatisfied && actual.timeZones >= min(2, available.timeZones) && actual.networks >= min(2, available.networks)
+	}
+	v.require(RuleAcknowledgement, isSatisfied, f.key, o.End, func() string {
+		return fmt.Sprintf("only %v, with spread %+v, can have had a synced copy after %s", holders, actual, v.describeOperation(o))
+	})
+}
+
+// checkRemovals requires a reason for each copy that disappears while its file must exist.
+func (v *verifier) checkRemovals(f *fileHistory) {
+	for _, s := range f.spans {
+		if s.notAfter == maxTime {
+			v.report.Checks[RuleNoDeletion]++
+			continue
+		}
+		if v.wasDestroyed(s, altersDisk|dropsUnsynced) {
+			v.report.Paths["copies destroyed by faults"]++
+			continue
+		}
+		put, ok := findCertainWrite(f.storedPuts, f.deletes, s.until, s.notAfter)
+		if !ok {
+			continue
+		}
+		// The catalog cannot know of every destroyed copy, so those count as remaining.
+		var remaining []string
+		for peer := range v.peers {
+			hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
+				return other != s && other.peer == peer && other.isPossible(s.until, s.notAfter)
+			})
+			if hasCopy || v.hasFault(peer, altersDisk, put.start, s.notAfter) {
+				remaining = append(remaining, peer)
+			}
+		}
+		mayBeDead := f.mayBeDeleted(minTime, s.notAfter) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, s.notAfter)
+		mayBeRejoining := v.mayBeExpired(s.peer, s.notBefore, s.notAfter)
+		if mayBeRejoining && !mayBeDead {
+			v.report.Paths["copies dropped from returning expired peers"]++
+		}
+		isSatisfied := (mayBeDead || mayBeRejoining) && v.countSpread(remaining).groups >= requiredGroupCount
+		v.require(RuleNoDeletion, isSatisfied, f.key, s.until, func() string {
+			return fmt.Sprintf("%s removed its copy (may be rejoining: %t), leaving at most %v", s.peer, mayBeRejoining, remaining)
+		})
+	}
+}
+
+// checkCopyLimit counts at each time when the count can rise: a copy appears, or its peer stops being exempt.
+func (v *verifier) checkCopyLimit(f *fileHistory) {
+	limit := v.settings.Target + v.settings.Spare
+	var times []Time
+	for _, s := range f.spans {
+		times = append(times, s.from)
+		if len(f.spans) > limit {
+			for _, expiry := range v.expiries[s.peer] {
+				times = append(times, expiry.end+1)
+			}
+		}
+	}
+	maxCounted, maxPresent := 0, 0
+	for _, at := range times {
+		// Between two samples, a deleted copy may be removed and written again unnoticed.
+		end := at
+		if f.mayBeDeleted(minTime, at) {
+			end += 2 * sampleInterval
+		}
+		var counted []string
+		presentCount := 0
+		for _, s := range f.spans {
+			if s.isCertain(at, end) && !v.wasRestored(s) {
+				if presentCount++; !v.mayBeExpired(s.peer, at, end) {
+					counted = append(counted, s.peer)
+				}
+			}
+		}
+		maxCounted, maxPresent = max(maxCounted, len(counted)), max(maxPresent, presentCount)
+		v.require(RuleCopyLimit, len(counted) <= limit, f.key, at, func() string {
+			return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
+		})
+		if len(counted) > limit {
+			break
+		}
+	}
+	if maxCounted == limit {
+		v.report.Paths["files at the copy limit"]++
+	}
+	if maxPresent > limit {
+		v.report.Paths["files whose expired holder's slot was reused"]++
+	}
+}
+
+// checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
+// Faults of servers make no copy unreachable, so copies made because of them are violations.
+func (v *verifier) checkFloor(f *fileHistory) {
+	if len(f.puts) != 1 || len(f.storedPuts) != 1 || len(f.deletes) != 0 {
+		return
+	}
+	put := f.puts[0]
+	copyCount := 0
+	for _, s := range f.spans {
+		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
+			continue
+		}
+		if copyCount++; copyCount <= v.settings.Target {
+			v.report.Checks[RuleFloor]++
+			continue
+		}
+		// An upload adds holders when too few answer, and its writes to the silent ones may still arrive.
+		if !v.isQuiet(put.start, put.end) && v.mayBeInitial(s, put) {
+			v.report.Paths["copies beyond the target from uploads during faults"]++
+			continue
+		}
+		start := max(s.notBefore-repairLatency, put.end)
+		var reachable []string
+		for _, other := range f.spans {
+			if other != s && other.notBefore <= put.end && other.until >= s.notBefore || other.isCertain(start, s.notBefore) {
+				if other != s && !v.hasFault(other.peer, anyOutage, start-v.recoveryTime, s.from) && !v.hasFault(other.peer, altersDisk, other.notBefore, s.from) &&
+					!v.mayBeExpired(other.peer, start, s.from) {
+					reachable = append(reachable, other.peer)
+				}
+			}
+		}
+		rule := RuleFloor
+		if v.wasImpaired(v.isServer, start, s.from) {
+			rule = RuleRepairStorm
+		}
+		v.report.Paths["repair copies"]++
+		if v.findFault(anyOutage, s.notBefore-time.Second, s.from+time.Second, func(f *Fault) bool { return slices.ContainsFunc(f.Nodes, v.isCoordinator) }) {
+			v.report.Paths["repair copies within 1 s of a coordinator fault"]++
+		}
+		v.require(rule, len(reachable) < v.settings.Floor, f.key, s.from, func() string {
+			return fmt.Sprintf("%s received copy %d while %v were reachable; target is %d and floor %d", s.peer, copyCount, reachable, v.settings.Target, v.settings.Floor)
+		})
+	}
+}
+
+// mayBeInitial reports whether a copy can stem from the upload: it appeared then, or once its peer and the servers had
+// recovered from the faults that the upload met.
+func (v *verifier) mayBeInitial(s *span, put interval) bool {
+	end := put.end + v.recoveryTime
+	for _, fault := range v.faults {
+		if fault.Start <= end && (fault.affects(s.peer) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
+			end = max(end, fault.End+v.recoveryTime)
+		}
+	}
+	return s.notBefore <= end+repairLatency
+}
+
+// checkFinalState compares the last audit of a file with the disks.
+func (v *verifier) checkFinalState(f *fileHistory) {
+	last := f.operations[len(f.operations)-1]
+	if !last.IsAudit {
+		return
+	}
+	var holders []string
+	for _, s := range f.spans {
+		if s.notAfter == maxTime && s.until > last.Start {
+			holders = append(holders, s.peer)
+		}
+	}
+	mustExist := f.mustExist(last.Start, last.End)
+	if mustExist && len(holders) == 0 {
+		v.report.Paths["files whose every copy was destroyed by faults"]++
+	} else if mustExist && len(holders) < v.settings.Floor {
+		v.report.Paths["files below the floor at the end"]++
+	}
+	isChecked := map[string]bool{}
+	for _, o := range slices.Backward(f.operations) {
+		if o.IsAudit && o.Method == MethodGet && !isChecked[o.Gateway] {
+			isChecked[o.Gateway] = true
+			isLost := len(holders) == 0 && len(f.puts) > 0 && !f.mustBeAbsent(o.Start, o.End) && o.Status == http.StatusServiceUnavailable
+			isAnswered := isSuccess(o.Status) || o.Status == http.StatusNotFound
+			v.require(RuleConvergence, isAnswered || isLost || v.hasOnlyDeadCopies(f, o), f.key, o.Start, func() string {
+				return fmt.Sprintf("%v have copies, and %s", holders, v.describeOperation(o))
+			})
+		}
+	}
+	if f.mustBeAbsent(last.Start, maxTime) {
+		v.require(RuleConvergence, len(holders) == 0, f.key, last.Start, func() string { return fmt.Sprint(holders, " still have copies of the deleted file") })
+	}
+	if f.listing == nil || f.listing.Start < last.Start {
+		return
+	}
+	for _, peer := range f.listing.Peers {
+		sampled := v.findNextSample(peer, f.listing.End)
+		hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool { return s.peer == peer && s.isPossible(f.listing.Start, sampled) })
+		isRotten := v.findFault(altersDisk, f.operations[0].Start, maxTime, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
+		if !hasCopy && isRotten {
+			// The next scrub may be minutes away.
+			v.report.Paths["listed copies missing from rotten disks"]++
+		} else if sampled != maxTime {
+			v.require(RulePhantomCopy, hasCopy, f.key, f.listing.Start, func() string { return "the catalog lists " + peer + ", whose disk has no intact copy" })
+		}
+	}
+}
+
+// hasOnlyDeadCopies reports whether the file's remaining copies may all belong to dead generations.
+func (v *verifier) hasOnlyDeadCopies(f *fileHistory, o *Operation) bool {
+	return len(f.spans) > 0 && !f.mustBeAbsent(o.Start, o.End) && !slices.ContainsFunc(f.spans, func(s *span) bool {
+		return s.notAfter == maxTime && !(v.wasRestored(s) && len(f.puts) > 1)
+	})
+}

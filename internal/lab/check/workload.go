@@ -1,0 +1,221 @@
+package check
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+const (
+	maxFileBytes = 1536 << 10
+	// Workers are bound to a gateway, so that a paused one does not stop the traffic of the others.
+	readersPerGateway = 12
+	writersPerGateway = 12
+	// Contended files are uploaded, deleted and read concurrently. They are replaced regularly, because one write
+	// with an unknown outcome exempts its file from some rules for ever.
+	contendedFileCount    = 16
+	contendedFileLifetime = 250 * time.Millisecond
+	retryDelay            = 20 * time.Millisecond
+)
+
+// WorkloadOptions describes the clients of one process.
+type WorkloadOptions struct {
+	// Gateways are base URLs. The history calls them gateway-0, gateway-1 and so on.
+	Gateways []string
+	Token    string
+	// Key is the cluster key, which maps content to the file IDs on peers' disks.
+	Key crypt.Key
+	// Seed determines the content, which must be new to the cluster.
+	Seed uint64
+	// ReadRate and WriteRate are upper bounds per second over all gateways.
+	ReadRate, WriteRate float64
+}
+
+// Workload sends and records client requests.
+type Workload struct {
+	options        WorkloadOptions
+	recorder       *Recorder
+	transport      *http.Transport
+	gatewayNames   []string
+	operationCount atomic.Int64
+
+	mutex        sync.Mutex
+	createdCount uint64
+	// files holds everything that was ever used, in order of creation.
+	files     []*file
+	contended []*file
+	// reused files are uploaded again or deleted at random. The rest are written once, so the floor rule applies.
+	reused []*file
+}
+
+// NewWorkload declares the gateways in the history.
+func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
+	w := &Workload{options: options, recorder: recorder, transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	for index := range options.Gateways {
+		w.gatewayNames = append(w.gatewayNames, fmt.Sprintf("gateway-%d", index))
+	}
+	recorder.record(func(h *History) { h.Gateways = w.gatewayNames })
+	for range contendedFileCount {
+		w.contended = append(w.contended, w.createFile())
+	}
+	w.reused = append(w.reused, w.contended...)
+	return w
+}
+
+func (w *Workload) createFile() *file {
+	var seed [32]byte
+	w.mutex.Lock()
+	w.createdCount++
+	binary.LittleEndian.PutUint64(seed[8:], w.createdCount)
+	w.mutex.Unlock()
+	binary.LittleEndian.PutUint64(seed[:], w.options.Seed)
+	source := rand.NewChaCha8(seed)
+	random := rand.New(source)
+	size := 16 + random.IntN(2048)
+	switch draw := random.IntN(1000); {
+	case draw < 1:
+		size = maxFileBytes - random.IntN(maxFileBytes/2)
+	case draw < 12:
+		size = (1+random.IntN(2))*crypt.ChunkSize + random.IntN(3) - 1
+	}
+	content := make([]byte, size)
+	_, _ = source.Read(content) // It never fails.
+	digest := sha256.Sum256(content)
+	created := &file{key: getFileKey(w.options.Key.ComputeFileID(digest)), sha256: hex.EncodeToString(digest[:]), content: content}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.files = append(w.files, created)
+	return created
+}
+
+// selectFile prefers the end of the list when isSkewed is set.
+func (w *Workload) selectFile(random *rand.Rand, list *[]*file, isSkewed bool) *file {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count := len(*list)
+	if isSkewed {
+		return (*list)[count-int(math.Pow(float64(count), random.Float64()))]
+	}
+	return (*list)[random.IntN(count)]
+}
+
+// Run sends requests until ctx ends, and waits for their answers.
+func (w *Workload) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	var stream uint64
+	startWorkers := func(countPerGateway int, rate float64, step func(*rand.Rand, int) int) {
+		workerCount := countPerGateway * len(w.options.Gateways)
+		interval := time.Duration(float64(workerCount) / rate * float64(time.Second))
+		for index := range workerCount {
+			stream++
+			random := rand.New(rand.NewPCG(w.options.Seed, stream))
+			group.Go(func() {
+				for next := getTime(); ctx.Err() == nil; {
+					// A worker catches up on at most one second of lost time.
+					next = max(next, getTime()-time.Second) + time.Duration(2*random.Float64()*float64(interval))
+					if delay := next - getTime(); delay > 2*time.Millisecond && !sleep(ctx, delay) {
+						return
+					}
+					if status := step(random, index%len(w.options.Gateways)); status <= statusNoAnswer {
+						sleep(ctx, retryDelay)
+					}
+				}
+			})
+		}
+	}
+	startWorkers(readersPerGateway, w.options.ReadRate, w.sendRead)
+	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
+	for index := 0; sleep(ctx, contendedFileLifetime); index++ {
+		created := w.createFile()
+		w.mutex.Lock()
+		w.contended[index%contendedFileCount], w.reused = created, append(w.reused, created)
+		w.mutex.Unlock()
+	}
+	group.Wait()
+}
+
+func (w *Workload) sendRead(random *rand.Rand, gatewayIndex int) int {
+	r := request{method: MethodGet, gatewayIndex: gatewayIndex}
+	if draw := random.IntN(100); draw < 20 {
+		r.file = w.selectFile(random, &w.contended, false)
+	} else {
+		r.file = w.selectFile(random, &w.files, draw < 55)
+	}
+	if draw := random.IntN(100); draw < 10 {
+		r.method = MethodHead
+	} else if draw < 35 {
+		r.method, r.offset = MethodRange, random.IntN(len(r.file.content))
+		r.length = 1 + random.IntN(len(r.file.content)-r.offset)
+	}
+	return w.send(r)
+}
+
+func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
+	r := request{method: MethodPut, gatewayIndex: gatewayIndex}
+	switch draw := random.IntN(100); {
+	case draw < 12:
+		r.file = w.createFile()
+	case draw < 16:
+		// Equal fresh content arrives at two gateways at once.
+		r.file = w.createFile()
+		other := request{method: MethodPut, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))}
+		var group sync.WaitGroup
+		group.Go(func() { w.send(other) })
+		defer group.Wait()
+	case draw < 35:
+		r.file = w.selectFile(random, &w.reused, false)
+	case draw < 42:
+		r.method, r.file = MethodDelete, w.selectFile(random, &w.reused, false)
+	case draw < 75:
+		r.file = w.selectFile(random, &w.contended, false)
+	default:
+		r.method, r.file = MethodDelete, w.selectFile(random, &w.contended, false)
+	}
+	status := w.send(r)
+	if isSuccess(status) {
+		// A stale answer is most likely right after a write.
+		w.send(request{method: MethodGet, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))})
+	}
+	return status
+}
+
+// RunAndAudit sends requests for the duration, and audits after a further delay.
+func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Duration) {
+	loadContext, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	if w.Run(loadContext); sleep(ctx, auditDelay) {
+		w.Audit(ctx)
+	}
+}
+
+// Audit uploads a file through every gateway, reads every file from every gateway, and records every file's holders.
+// It must not overlap Run.
+func (w *Workload) Audit(ctx context.Context) {
+	defer w.transport.CloseIdleConnections()
+	gatewayCount := len(w.options.Gateways)
+	for gatewayIndex := range gatewayCount {
+		w.send(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
+	}
+	var group sync.WaitGroup
+	for worker := range readersPerGateway {
+		group.Go(func() {
+			for index := worker; index < len(w.files) && ctx.Err() == nil; index += readersPerGateway {
+				for gatewayIndex := range gatewayCount {
+					w.send(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
+				}
+				w.recordListing(w.files[index], index%gatewayCount)
+			}
+		})
+	}
+	group.Wait()
+}
