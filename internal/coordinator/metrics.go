@@ -19,6 +19,8 @@ var (
 	hasLeaderMetric    = prometheus.NewDesc("holdfast_raft_has_leader", "1 if this replica knows the group's leader.", groupLabels, nil)
 	recoveringMetric   = prometheus.NewDesc("holdfast_raft_recovering", "1 while this replica may not vote.", groupLabels, nil)
 	appliedIndexMetric = prometheus.NewDesc("holdfast_raft_applied_index", "Index of the last applied entry.", groupLabels, nil)
+	termMetric         = prometheus.NewDesc("holdfast_raft_term", "The current term, which increases with each election.", groupLabels, nil)
+	votersMetric       = prometheus.NewDesc("holdfast_raft_voters", "Voting members of the group.", groupLabels, nil)
 )
 
 func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
@@ -34,6 +36,8 @@ func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, label)
 		}
 		metrics <- prometheus.MustNewConstMetric(appliedIndexMetric, prometheus.GaugeValue, float64(status.AppliedIndex), label)
+		metrics <- prometheus.MustNewConstMetric(termMetric, prometheus.GaugeValue, float64(status.Term), label)
+		metrics <- prometheus.MustNewConstMetric(votersMetric, prometheus.GaugeValue, float64(len(status.Voters)), label)
 	}
 }
 
