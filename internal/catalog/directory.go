@@ -20,11 +20,18 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 			return reject(link.CodeInvalid, "%v", err)
 		}
 	}
+	if address := request.ReleaseCoordinator; address != "" && !slices.Contains(next.CoordinatorAddresses, address) {
+		root := next.Groups[wire.RootGroup]
+		root.Learners = editList(root.Learners, "", address)
+	}
 	next.Credentials = slices.DeleteFunc(next.Credentials, func(credential *wire.Credential) bool {
 		return credential.AccessKey == request.RemoveAccessKey || credential.AccessKey == request.AddCredential.GetAccessKey()
 	})
 	if request.AddCredential != nil {
 		next.Credentials = append(next.Credentials, request.AddCredential)
+	}
+	if slices.ContainsFunc(t.directory.Credentials, isReadWrite) && !slices.ContainsFunc(next.Credentials, isReadWrite) {
+		return reject(link.CodeConflict, "the change would remove the last read-write credential; create another one first")
 	}
 	if request.Clock != nil {
 		if next.Clock == nil {
@@ -40,6 +47,8 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 	t.write(makeKey(prefixDirectory), next)
 	return Result{Changed: true}
 }
+
+func isReadWrite(credential *wire.Credential) bool { return !credential.ReadOnly }
 
 // editList adds one element, unless it is present, and removes another. A zero value stands for none.
 func editList[Element comparable](list []Element, added, removed Element) []Element {

@@ -127,6 +127,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
+	volume.Inherited = volume.Inherited.Subtract(generation)
 	created := file.State == catalogpb.FileRecord_STATE_PENDING
 	if created {
 		file.State = catalogpb.FileRecord_STATE_COMMITTED
@@ -191,14 +192,20 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		t.write(makeFileKey(command.FileId), file)
 		return Result{Changed: true}
 	}
+	file.DeletedEpoch = t.meta.Epoch
+	t.deleteFile(command.FileId, file)
+	return Result{Changed: true}
+}
+
+// deleteFile deletes a committed file that has no reference, and logs the delete for gateways.
+func (t *shardTransaction) deleteFile(fileID []byte, file *catalogpb.FileRecord) {
 	t.editVolume(file.VolumeId).addBytes(file.SealedSize, -1)
-	t.killFile(command.FileId, file)
+	t.killFile(fileID, file)
 	t.meta.DeleteCount++
-	t.write(makeKey(prefixDelete, t.meta.DeleteCount), &wire.FileEntry{FileId: command.FileId})
+	t.write(makeKey(prefixDelete, t.meta.DeleteCount), &wire.FileEntry{FileId: fileID})
 	if t.meta.DeleteCount > deleteLogLength {
 		t.remove(makeKey(prefixDelete, t.meta.DeleteCount-deleteLogLength))
 	}
-	return Result{Changed: true}
 }
 
 func (t *shardTransaction) killFile(fileID []byte, file *catalogpb.FileRecord) {

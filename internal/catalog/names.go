@@ -245,6 +245,7 @@ func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
 	for _, entry := range command.Removed {
 		// An empty reference would be a delete by hash.
 		if len(entry.Reference) == wire.ReferenceSize {
+			t.pinIfNameIsLost(entry)
 			t.removeReference(&catalogpb.RemoveReference{FileId: entry.FileId, Reference: entry.Reference})
 			t.remove(makeUnconfirmedKey(entry.Reference))
 		}

@@ -37,6 +37,8 @@ type Result struct {
 	Changed bool
 	// Placement is the number of an added holder.
 	Placement uint32
+	// Recovery counts what a RecoverVolume command changed.
+	Recovery *wire.RecoverVolumeResponse
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
 }
@@ -108,6 +110,8 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		result = t.changeHolder(command.ChangeHolder)
 	case *catalogpb.ShardCommand_UpdateCopies:
 		t.updateCopies(command.UpdateCopies)
+	case *catalogpb.ShardCommand_RecoverVolume:
+		result = t.recoverVolume(command.RecoverVolume)
 	case *catalogpb.ShardCommand_Name:
 		result = t.applyNameCommand(command.Name)
 	default:

@@ -64,8 +64,13 @@ type Volume struct {
 	Version        uint64
 	LastGeneration uint64
 	LastPlacement  uint32
-	// Live is the committed generations, and Pending those being uploaded. Every other one up to LastGeneration is dead.
+	// Live is the committed generations, and Pending those being uploaded.
 	Live, Pending seqset.Set
+	// Unknown is the generations that an epoch before a restore may have issued, and that recovery has not decided.
+	// A generation up to LastGeneration that is not live, pending or unknown is dead.
+	Unknown seqset.Set
+	// Inherited is the generations that were live in such an epoch, and that no upload has acknowledged since.
+	Inherited seqset.Set
 	// LiveBytes is the encrypted size of the live files, and FileBytes their size before encryption.
 	LiveBytes, FileBytes int64
 	Holders              []Holder
@@ -110,7 +115,7 @@ func (v *Volume) ListCopies(holder *Holder) seqset.Set {
 
 // ListDead returns the generations that were deleted or aborted.
 func (v *Volume) ListDead() seqset.Set {
-	return seqset.Range(1, v.LastGeneration+1).Subtract(v.Live).Subtract(v.Pending)
+	return seqset.Range(1, v.LastGeneration+1).Subtract(v.Live).Subtract(v.Pending).Subtract(v.Unknown)
 }
 
 func (v *Volume) addHolder(peerID uint64, state HolderState) *Holder {
@@ -154,6 +159,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 	record := &catalogpb.VolumeRecord{
 		Version: v.Version, LastGeneration: v.LastGeneration, LastPlacement: v.LastPlacement,
 		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes, FileBytes: v.FileBytes,
+		Unknown: []byte(v.Unknown), Inherited: []byte(v.Inherited),
 		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)),
 	}
 	for index, holder := range v.Holders {
@@ -170,6 +176,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 	volume := &Volume{
 		ID: id, Version: record.Version, LastGeneration: record.LastGeneration, LastPlacement: record.LastPlacement,
 		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes, FileBytes: record.FileBytes,
+		Unknown: seqset.Set(record.Unknown), Inherited: seqset.Set(record.Inherited),
 		Holders: make([]Holder, len(record.Holders)),
 	}
 	for index, holder := range record.Holders {

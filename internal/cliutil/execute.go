@@ -27,13 +27,15 @@ const (
 	ExitDenied      ExitCode = 5
 	ExitConflict    ExitCode = 6
 	ExitCorrupt     ExitCode = 7
+	ExitDegraded    ExitCode = 8
+	ExitUnreadable  ExitCode = 9
 	ExitInterrupted ExitCode = 130
 )
 
 var exitCodeNames = map[ExitCode]string{
 	ExitSuccess: "success", ExitFailure: "failure", ExitUsage: "usage", ExitNotFound: "not_found",
 	ExitUnavailable: "unavailable", ExitDenied: "denied", ExitConflict: "conflict", ExitCorrupt: "corrupt",
-	ExitInterrupted: "interrupted",
+	ExitDegraded: "degraded", ExitUnreadable: "unreadable", ExitInterrupted: "interrupted",
 }
 
 // String returns the code's name in JSON output.

@@ -30,10 +30,16 @@ type exportResult struct {
 	err   error
 }
 
-// exportTable maps the ID of each open export to its chunks.
+type openExport struct {
+	results chan exportResult
+	// idleTimer ends the export. Each chunk and each renewal resets it.
+	idleTimer *time.Timer
+}
+
+// exportTable has the open exports by ID.
 type exportTable struct {
-	mutex  sync.Mutex
-	chunks map[uint64]chan exportResult
+	mutex sync.Mutex
+	byID  map[uint64]*openExport
 }
 
 // BeginExport fixes a view of every key of the state machine, and returns its ID for ReadExport. The view contains
@@ -42,12 +48,12 @@ func (g *Group) BeginExport(ctx context.Context) (exportID uint64, err error) {
 	if err := g.ConfirmLeadership(ctx); err != nil {
 		return 0, err
 	}
-	exportID, results := rand.Uint64(), make(chan exportResult)
+	exportID = rand.Uint64()
 	var beginErr error
 	err = g.callInLoop(ctx, func(r *replica) error {
 		g.exports.mutex.Lock()
 		defer g.exports.mutex.Unlock()
-		if len(g.exports.chunks) >= maxExports {
+		if len(g.exports.byID) >= maxExports {
 			beginErr = link.Errorf(link.CodeOverloaded, "group %d has %d open exports; an abandoned one ends after %v", g.id, maxExports, exportIdleTimeout)
 			return nil
 		}
@@ -55,11 +61,12 @@ func (g *Group) BeginExport(ctx context.Context) (exportID uint64, err error) {
 		if err != nil {
 			return err
 		}
-		if g.exports.chunks == nil {
-			g.exports.chunks = map[uint64]chan exportResult{}
+		if g.exports.byID == nil {
+			g.exports.byID = map[uint64]*openExport{}
 		}
-		g.exports.chunks[exportID] = results
-		r.goroutines.Go(func() { g.runExport(exportID, iterator, results) })
+		export := &openExport{make(chan exportResult), time.NewTimer(exportIdleTimeout)}
+		g.exports.byID[exportID] = export
+		r.goroutines.Go(func() { g.runExport(exportID, iterator, export) })
 		return nil
 	})
 	if err != nil {
@@ -69,21 +76,22 @@ func (g *Group) BeginExport(ctx context.Context) (exportID uint64, err error) {
 }
 
 // runExport reads one chunk ahead of the caller.
-func (g *Group) runExport(exportID uint64, iterator *pebble.Iterator, results chan<- exportResult) {
+func (g *Group) runExport(exportID uint64, iterator *pebble.Iterator, export *openExport) {
 	defer func() {
 		_ = iterator.Close() // readSnapshotPayload has returned any iterator error
-		close(results)
+		close(export.results)
 		g.exports.mutex.Lock()
 		defer g.exports.mutex.Unlock()
-		delete(g.exports.chunks, exportID)
+		delete(g.exports.byID, exportID)
 	}()
 	iterator.First()
 	for sequence, isLast := uint64(0), false; !isLast; sequence++ {
 		records, err := readSnapshotPayload(iterator)
 		isLast = err != nil || !iterator.Valid()
 		select {
-		case results <- exportResult{Chunk{sequence, isLast, records}, err}:
-		case <-time.After(exportIdleTimeout):
+		case export.results <- exportResult{Chunk{sequence, isLast, records}, err}:
+			export.idleTimer.Reset(exportIdleTimeout)
+		case <-export.idleTimer.C:
 			return
 		case <-g.ctx.Done():
 			return
@@ -93,12 +101,9 @@ func (g *Group) runExport(exportID uint64, iterator *pebble.Iterator, results ch
 
 // ReadExport returns an export's next chunk. The export ends with its last chunk.
 func (g *Group) ReadExport(ctx context.Context, exportID uint64) (Chunk, error) {
-	g.exports.mutex.Lock()
-	results := g.exports.chunks[exportID]
-	g.exports.mutex.Unlock()
-	if results != nil {
+	if export := g.findExport(exportID); export != nil {
 		select {
-		case result, isOpen := <-results:
+		case result, isOpen := <-export.results:
 			if isOpen {
 				return result.chunk, result.err
 			}
@@ -107,4 +112,22 @@ func (g *Group) ReadExport(ctx context.Context, exportID uint64) (Chunk, error) 
 		}
 	}
 	return Chunk{}, link.Errorf(link.CodeAborted, "export %x of group %d has ended", exportID, g.id)
+}
+
+// RenewExport postpones the end of an export that is not being read yet.
+func (g *Group) RenewExport(exportID uint64) {
+	if export := g.findExport(exportID); export != nil {
+		export.idleTimer.Reset(exportIdleTimeout)
+	}
+}
+
+func (g *Group) findExport(exportID uint64) *openExport {
+	g.exports.mutex.Lock()
+	defer g.exports.mutex.Unlock()
+	return g.exports.byID[exportID]
+}
+
+// DecodeRecords passes each key and value of a chunk's records to visit. No key is empty.
+func DecodeRecords(records []byte, visit func(key, value []byte) error) error {
+	return decodeSnapshotPayload(records, visit)
 }

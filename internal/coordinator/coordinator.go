@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	mux := link.NewMux()
 	c.registerRootMethods(mux)
 	c.registerShardMethods(mux)
+	c.registerOperatorMethods(mux)
 	c.registerMonitorMethods(mux)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,

@@ -4,6 +4,7 @@ package fsutil
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,12 +22,20 @@ var ErrLocked = errors.New("in use by another process")
 // WriteFileAtomic replaces the file at path and syncs it. After a crash, the file has either its old or its new
 // content, and a temporary file named ".<name>.tmp*" may remain beside it.
 func WriteFileAtomic(path string, data []byte, mode fs.FileMode) error {
+	return WriteStreamAtomic(path, mode, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// WriteStreamAtomic is WriteFileAtomic with the content that write produces. If write fails, path is unchanged.
+func WriteStreamAtomic(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	err = errors.Join(writeAndSync(file, data, mode), file.Close())
+	err = errors.Join(writeAndSync(file, mode, write), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -37,11 +46,11 @@ func WriteFileAtomic(path string, data []byte, mode fs.FileMode) error {
 	return SyncDirectory(directory)
 }
 
-func writeAndSync(file *os.File, data []byte, mode fs.FileMode) error {
+func writeAndSync(file *os.File, mode fs.FileMode, write func(io.Writer) error) error {
 	if err := file.Chmod(mode); err != nil {
 		return err
 	}
-	if _, err := file.Write(data); err != nil {
+	if err := write(file); err != nil {
 		return err
 	}
 	return file.Sync()

@@ -33,6 +33,9 @@ func (d *daemon) newMux() *link.Mux {
 	})
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.Inventory.Handle(mux, d.handleInventory)
+	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
+		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil
+	})
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
 		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
 	})

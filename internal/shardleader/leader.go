@@ -110,6 +110,11 @@ func Propose(ctx context.Context, group Group, command proto.Message) (catalog.R
 }
 
 func (l *Leader) changeHolder(ctx context.Context, volume *catalog.Volume, placement uint32, change catalogpb.ChangeHolder_Change) error {
+	if change == catalogpb.ChangeHolder_CHANGE_BEGIN_DROP {
+		if err := l.checkNoUnknownCopies(ctx, volume, volume.FindPlacement(placement)); err != nil {
+			return err
+		}
+	}
 	_, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ChangeHolder{
 		ChangeHolder: &catalogpb.ChangeHolder{VolumeId: volume.ID, Placement: placement, Change: change, ExpectedVersion: volume.Version},
 	}})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/changeset"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -265,9 +264,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	m.totals.add(state, -1)
 	state.assessed = volume
 	state.reachable = m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsDependable() })
-	state.counted = m.countCopies(volume, func(holder *catalog.Holder, peer *roster.Peer) bool {
-		return peer.IsOnline() || holder.State == catalog.HolderActive && peer.State != policy.StateExpired
-	})
+	state.counted = m.countCopies(volume, isCounted)
 	m.totals.add(state, 1)
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary.

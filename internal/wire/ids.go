@@ -39,6 +39,9 @@ func MakeVolumeID(shard, epoch uint32, counter uint64) uint64 {
 // GetVolumeShard returns the index of the shard that owns a volume.
 func GetVolumeShard(volumeID uint64) uint32 { return uint32(volumeID >> (epochBits + counterBits)) }
 
+// GetVolumeEpoch returns the epoch in which a volume was created.
+func GetVolumeEpoch(volumeID uint64) uint32 { return uint32(volumeID>>counterBits) & MaxEpoch }
+
 // GetFileShard returns the index of the shard that owns a file.
 func GetFileShard(id crypt.FileID, shardCount uint32) uint32 {
 	return binary.BigEndian.Uint32(id[:]) % shardCount

@@ -6,6 +6,7 @@ import "github.com/selwyn-commons/holdfast/internal/link"
 var (
 	BeginExport          = link.Method[BeginExportRequest, BeginExportResponse]{ID: 120, Name: "BeginExport"}
 	ReadExport           = link.Method[ReadExportRequest, StateChunk]{ID: 121, Name: "ReadExport"}
+	RenewExport          = link.Method[ReadExportRequest, Empty]{ID: 126, Name: "RenewExport"}
 	StageRestore         = link.Method[StageRestoreRequest, Empty]{ID: 122, Name: "StageRestore"}
 	FinishRestore        = link.Method[FinishRestoreRequest, Empty]{ID: 123, Name: "FinishRestore"}
 	GetCoordinatorStatus = link.Method[Empty, CoordinatorStatus]{ID: 124, Name: "GetCoordinatorStatus"}
@@ -17,6 +18,7 @@ var (
 	GetRecoveryState = link.Method[VolumeRequest, RecoveryState]{ID: 130, Name: "GetRecoveryState"}
 	RecoverVolume    = link.Method[RecoverVolumeRequest, RecoverVolumeResponse]{ID: 131, Name: "RecoverVolume"}
 	CheckShard       = link.Method[CheckShardRequest, CheckShardResponse]{ID: 132, Name: "CheckShard"}
+	CheckReferences  = link.Method[CheckReferencesRequest, CheckReferencesResponse]{ID: 133, Name: "CheckReferences"}
 )
 
 // ListVolumes is served by a peer.

@@ -357,9 +357,11 @@ type FinishRestoreRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Unix time of the restore, from which new generations and placement numbers start.
-	TimeS int64 `protobuf:"varint,2,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"`
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// False creates an empty catalog.
-	HasBackup     bool `protobuf:"varint,3,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	HasBackup bool `protobuf:"varint,3,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	// Files whose references the backup lists as released. Each gets a hash reference.
+	PinnedFileIds [][]byte `protobuf:"bytes,4,rep,name=pinned_file_ids,json=pinnedFileIds,proto3" json:"pinned_file_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,9 +403,9 @@ func (x *FinishRestoreRequest) GetDirectory() *Directory {
 	return nil
 }
 
-func (x *FinishRestoreRequest) GetTimeS() int64 {
+func (x *FinishRestoreRequest) GetTimeMs() int64 {
 	if x != nil {
-		return x.TimeS
+		return x.TimeMs
 	}
 	return 0
 }
@@ -413,6 +415,13 @@ func (x *FinishRestoreRequest) GetHasBackup() bool {
 		return x.HasBackup
 	}
 	return false
+}
+
+func (x *FinishRestoreRequest) GetPinnedFileIds() [][]byte {
+	if x != nil {
+		return x.PinnedFileIds
+	}
+	return nil
 }
 
 // ListVolumesResponse names every volume of which a peer has a copy or a tombstone.
@@ -977,6 +986,156 @@ func (x *Finding) GetProblems() []string {
 	return nil
 }
 
+// CheckReferencesRequest asks which references the shard's files lack.
+type CheckReferencesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	References    []*FileReference       `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReferencesRequest) Reset() {
+	*x = CheckReferencesRequest{}
+	mi := &file_wire_recovery_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReferencesRequest) ProtoMessage() {}
+
+func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
+func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckReferencesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CheckReferencesRequest) GetReferences() []*FileReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+type CheckReferencesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Missing       []*MissingReference    `protobuf:"bytes,1,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReferencesResponse) Reset() {
+	*x = CheckReferencesResponse{}
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReferencesResponse) ProtoMessage() {}
+
+func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
+func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+type MissingReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Index in the request's references.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	HasFile       bool   `protobuf:"varint,2,opt,name=has_file,json=hasFile,proto3" json:"has_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingReference) Reset() {
+	*x = MissingReference{}
+	mi := &file_wire_recovery_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingReference) ProtoMessage() {}
+
+func (x *MissingReference) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
+func (*MissingReference) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MissingReference) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MissingReference) GetHasFile() bool {
+	if x != nil {
+		return x.HasFile
+	}
+	return false
+}
+
 // CoordinatorStatus is one coordinator's view of its replicas.
 type CoordinatorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -988,7 +1147,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1159,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1172,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CoordinatorStatus) GetAddress() string {
@@ -1045,7 +1204,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1216,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1229,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1118,7 +1277,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1289,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1302,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1162,7 +1321,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1333,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1346,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1201,7 +1360,7 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x0fwire/peer.proto\"e\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"e\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
@@ -1222,12 +1381,13 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x84\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xae\x01\n" +
 	"\x14FinishRestoreRequest\x126\n" +
-	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x15\n" +
-	"\x06time_s\x18\x02 \x01(\x03R\x05timeS\x12\x1d\n" +
+	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\x03 \x01(\bR\thasBackup\"4\n" +
+	"has_backup\x18\x03 \x01(\bR\thasBackup\x12&\n" +
+	"\x0fpinned_file_ids\x18\x04 \x03(\fR\rpinnedFileIds\"4\n" +
 	"\x13ListVolumesResponse\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"B\n" +
@@ -1270,7 +1430,17 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\aFinding\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"g\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"l\n" +
+	"\x16CheckReferencesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
+	"\n" +
+	"references\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
+	"references\"T\n" +
+	"\x17CheckReferencesResponse\x129\n" +
+	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
+	"\x10MissingReference\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"g\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\"\xb3\x01\n" +
@@ -1299,52 +1469,58 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_recovery_proto_goTypes = []any{
-	(*BackupHeader)(nil),          // 0: holdfast.wire.BackupHeader
-	(*StateChunk)(nil),            // 1: holdfast.wire.StateChunk
-	(*BeginExportRequest)(nil),    // 2: holdfast.wire.BeginExportRequest
-	(*BeginExportResponse)(nil),   // 3: holdfast.wire.BeginExportResponse
-	(*ReadExportRequest)(nil),     // 4: holdfast.wire.ReadExportRequest
-	(*StageRestoreRequest)(nil),   // 5: holdfast.wire.StageRestoreRequest
-	(*FinishRestoreRequest)(nil),  // 6: holdfast.wire.FinishRestoreRequest
-	(*ListVolumesResponse)(nil),   // 7: holdfast.wire.ListVolumesResponse
-	(*VolumeRequest)(nil),         // 8: holdfast.wire.VolumeRequest
-	(*RecoveryState)(nil),         // 9: holdfast.wire.RecoveryState
-	(*RecoverVolumeRequest)(nil),  // 10: holdfast.wire.RecoverVolumeRequest
-	(*PeerCopies)(nil),            // 11: holdfast.wire.PeerCopies
-	(*RecoverVolumeResponse)(nil), // 12: holdfast.wire.RecoverVolumeResponse
-	(*CheckShardRequest)(nil),     // 13: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),    // 14: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),               // 15: holdfast.wire.Finding
-	(*CoordinatorStatus)(nil),     // 16: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),         // 17: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),      // 18: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),     // 19: holdfast.wire.FindPeersResponse
-	nil,                           // 20: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),             // 21: holdfast.wire.Directory
-	(*FileEntry)(nil),             // 22: holdfast.wire.FileEntry
-	(*GroupMembers)(nil),          // 23: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),            // 24: holdfast.wire.PeerRecord
+	(*BackupHeader)(nil),            // 0: holdfast.wire.BackupHeader
+	(*StateChunk)(nil),              // 1: holdfast.wire.StateChunk
+	(*BeginExportRequest)(nil),      // 2: holdfast.wire.BeginExportRequest
+	(*BeginExportResponse)(nil),     // 3: holdfast.wire.BeginExportResponse
+	(*ReadExportRequest)(nil),       // 4: holdfast.wire.ReadExportRequest
+	(*StageRestoreRequest)(nil),     // 5: holdfast.wire.StageRestoreRequest
+	(*FinishRestoreRequest)(nil),    // 6: holdfast.wire.FinishRestoreRequest
+	(*ListVolumesResponse)(nil),     // 7: holdfast.wire.ListVolumesResponse
+	(*VolumeRequest)(nil),           // 8: holdfast.wire.VolumeRequest
+	(*RecoveryState)(nil),           // 9: holdfast.wire.RecoveryState
+	(*RecoverVolumeRequest)(nil),    // 10: holdfast.wire.RecoverVolumeRequest
+	(*PeerCopies)(nil),              // 11: holdfast.wire.PeerCopies
+	(*RecoverVolumeResponse)(nil),   // 12: holdfast.wire.RecoverVolumeResponse
+	(*CheckShardRequest)(nil),       // 13: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),      // 14: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                 // 15: holdfast.wire.Finding
+	(*CheckReferencesRequest)(nil),  // 16: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil), // 17: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),        // 18: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),       // 19: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),           // 20: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),        // 21: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),       // 22: holdfast.wire.FindPeersResponse
+	nil,                             // 23: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),               // 24: holdfast.wire.Directory
+	(*FileEntry)(nil),               // 25: holdfast.wire.FileEntry
+	(*FileReference)(nil),           // 26: holdfast.wire.FileReference
+	(*GroupMembers)(nil),            // 27: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),              // 28: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	21, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	24, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	21, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	22, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	22, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	24, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	25, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	25, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
 	11, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	20, // 6: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	23, // 6: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
 	15, // 7: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	22, // 8: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	17, // 9: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	23, // 10: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	24, // 11: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	25, // 8: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	26, // 9: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	18, // 10: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	20, // 11: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	27, // 12: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	28, // 13: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -1353,6 +1529,7 @@ func file_wire_recovery_proto_init() {
 		return
 	}
 	file_wire_directory_proto_init()
+	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1360,7 +1537,7 @@ func file_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,8 +152,13 @@ type ShardMeta struct {
 	RepairBytes       int64                  `protobuf:"varint,7,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"`
 	CompletionBytes   int64                  `protobuf:"varint,8,opt,name=completion_bytes,json=completionBytes,proto3" json:"completion_bytes,omitempty"`
 	WrittenBytes      int64                  `protobuf:"varint,9,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by a restore: no earlier epoch issued a higher generation or placement number.
+	GenerationBase uint64 `protobuf:"varint,40,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	PlacementBase  uint32 `protobuf:"varint,41,opt,name=placement_base,json=placementBase,proto3" json:"placement_base,omitempty"`
+	// Unix time of the last restore.
+	RestoreTimeMs int64 `protobuf:"varint,42,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardMeta) Reset() {
@@ -249,6 +254,27 @@ func (x *ShardMeta) GetWrittenBytes() int64 {
 	return 0
 }
 
+func (x *ShardMeta) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetPlacementBase() uint32 {
+	if x != nil {
+		return x.PlacementBase
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetRestoreTimeMs() int64 {
+	if x != nil {
+		return x.RestoreTimeMs
+	}
+	return 0
+}
+
 type FileRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	State              FileRecord_State       `protobuf:"varint,1,opt,name=state,proto3,enum=holdfast.catalog.FileRecord_State" json:"state,omitempty"`
@@ -257,8 +283,10 @@ type FileRecord struct {
 	SealedSize         int64                  `protobuf:"varint,4,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	HasHashReference   bool                   `protobuf:"varint,5,opt,name=has_hash_reference,json=hasHashReference,proto3" json:"has_hash_reference,omitempty"`
 	NameReferenceCount uint64                 `protobuf:"varint,6,opt,name=name_reference_count,json=nameReferenceCount,proto3" json:"name_reference_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The epoch in which the last reference was removed, so that recovery does not bring the content back.
+	DeletedEpoch  uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -333,6 +361,13 @@ func (x *FileRecord) GetNameReferenceCount() uint64 {
 	return 0
 }
 
+func (x *FileRecord) GetDeletedEpoch() uint32 {
+	if x != nil {
+		return x.DeletedEpoch
+	}
+	return 0
+}
+
 type VolumeRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -343,6 +378,8 @@ type VolumeRecord struct {
 	LiveBytes      int64                  `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	Holders        []*HolderRecord        `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
 	FileBytes      int64                  `protobuf:"varint,8,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	Unknown        []byte                 `protobuf:"bytes,40,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Inherited      []byte                 `protobuf:"bytes,41,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -431,6 +468,20 @@ func (x *VolumeRecord) GetFileBytes() int64 {
 		return x.FileBytes
 	}
 	return 0
+}
+
+func (x *VolumeRecord) GetUnknown() []byte {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+func (x *VolumeRecord) GetInherited() []byte {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
 }
 
 type HolderRecord struct {
@@ -544,6 +595,7 @@ type ShardCommand struct {
 	//	*ShardCommand_AddHolder
 	//	*ShardCommand_ChangeHolder
 	//	*ShardCommand_UpdateCopies
+	//	*ShardCommand_RecoverVolume
 	//	*ShardCommand_Name
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
@@ -650,6 +702,15 @@ func (x *ShardCommand) GetUpdateCopies() *UpdateCopies {
 	return nil
 }
 
+func (x *ShardCommand) GetRecoverVolume() *wire.RecoverVolumeRequest {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_RecoverVolume); ok {
+			return x.RecoverVolume
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetName() *wire.NameCommand {
 	if x != nil {
 		if x, ok := x.Command.(*ShardCommand_Name); ok {
@@ -691,6 +752,10 @@ type ShardCommand_UpdateCopies struct {
 	UpdateCopies *UpdateCopies `protobuf:"bytes,7,opt,name=update_copies,json=updateCopies,proto3,oneof"`
 }
 
+type ShardCommand_RecoverVolume struct {
+	RecoverVolume *wire.RecoverVolumeRequest `protobuf:"bytes,40,opt,name=recover_volume,json=recoverVolume,proto3,oneof"`
+}
+
 type ShardCommand_Name struct {
 	Name *wire.NameCommand `protobuf:"bytes,30,opt,name=name,proto3,oneof"`
 }
@@ -708,6 +773,8 @@ func (*ShardCommand_AddHolder) isShardCommand_Command() {}
 func (*ShardCommand_ChangeHolder) isShardCommand_Command() {}
 
 func (*ShardCommand_UpdateCopies) isShardCommand_Command() {}
+
+func (*ShardCommand_RecoverVolume) isShardCommand_Command() {}
 
 func (*ShardCommand_Name) isShardCommand_Command() {}
 
@@ -1504,7 +1571,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\"\xc3\x02\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xbb\x03\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1515,7 +1582,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12!\n" +
 	"\frepair_bytes\x18\a \x01(\x03R\vrepairBytes\x12)\n" +
 	"\x10completion_bytes\x18\b \x01(\x03R\x0fcompletionBytes\x12#\n" +
-	"\rwritten_bytes\x18\t \x01(\x03R\fwrittenBytes\"\xdf\x02\n" +
+	"\rwritten_bytes\x18\t \x01(\x03R\fwrittenBytes\x12'\n" +
+	"\x0fgeneration_base\x18( \x01(\x04R\x0egenerationBase\x12%\n" +
+	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
+	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\"\x84\x03\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -1526,12 +1596,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\vsealed_size\x18\x04 \x01(\x03R\n" +
 	"sealedSize\x12,\n" +
 	"\x12has_hash_reference\x18\x05 \x01(\bR\x10hasHashReference\x120\n" +
-	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\"Y\n" +
+	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\x12#\n" +
+	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\x9e\x02\n" +
+	"\rSTATE_DELETED\x10\x03\"\xd6\x02\n" +
 	"\fVolumeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12%\n" +
@@ -1542,7 +1613,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"live_bytes\x18\x06 \x01(\x03R\tliveBytes\x128\n" +
 	"\aholders\x18\a \x03(\v2\x1e.holdfast.catalog.HolderRecordR\aholders\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\b \x01(\x03R\tfileBytes\"\xdd\x01\n" +
+	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x18\n" +
+	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\"\xdd\x01\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -1551,7 +1624,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\x12\n" +
 	"\x04owed\x18\x06 \x01(\fR\x04owed\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x1c\n" +
-	"\tunremoved\x18\b \x01(\fR\tunremoved\"\xb6\x04\n" +
+	"\tunremoved\x18\b \x01(\fR\tunremoved\"\x84\x05\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -1560,7 +1633,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"add_holder\x18\x05 \x01(\v2\x1b.holdfast.catalog.AddHolderH\x00R\taddHolder\x12E\n" +
 	"\rchange_holder\x18\x06 \x01(\v2\x1e.holdfast.catalog.ChangeHolderH\x00R\fchangeHolder\x12E\n" +
-	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x120\n" +
+	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x12L\n" +
+	"\x0erecover_volume\x18( \x01(\v2#.holdfast.wire.RecoverVolumeRequestH\x00R\rrecoverVolume\x120\n" +
 	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04nameB\t\n" +
 	"\acommand\"\x7f\n" +
 	"\vBeginUpload\x12\x17\n" +
@@ -1667,10 +1741,11 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RootMeta)(nil),                    // 15: holdfast.catalog.RootMeta
 	(*RootCommand)(nil),                 // 16: holdfast.catalog.RootCommand
 	(*RecordHistory)(nil),               // 17: holdfast.catalog.RecordHistory
-	(*wire.NameCommand)(nil),            // 18: holdfast.wire.NameCommand
-	(*wire.UpdateDirectoryRequest)(nil), // 19: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 20: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 21: holdfast.wire.Observation
+	(*wire.RecoverVolumeRequest)(nil),   // 18: holdfast.wire.RecoverVolumeRequest
+	(*wire.NameCommand)(nil),            // 19: holdfast.wire.NameCommand
+	(*wire.UpdateDirectoryRequest)(nil), // 20: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 21: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 22: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
@@ -1682,18 +1757,19 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	11, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
 	12, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
 	13, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	18, // 9: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	1,  // 10: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	14, // 11: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	19, // 12: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	20, // 13: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	17, // 14: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	21, // 15: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	19, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	1,  // 11: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	14, // 12: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	20, // 13: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	21, // 14: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	17, // 15: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	22, // 16: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -1709,6 +1785,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_AddHolder)(nil),
 		(*ShardCommand_ChangeHolder)(nil),
 		(*ShardCommand_UpdateCopies)(nil),
+		(*ShardCommand_RecoverVolume)(nil),
 		(*ShardCommand_Name)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[14].OneofWrappers = []any{

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// recoverVolume decides the unknown generations that a command lists. It changes nothing that this epoch has
+// acknowledged, and repeating it changes nothing.
+func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Result {
+	if !isRecoverable(t.meta, command.VolumeId) {
+		return reject(link.CodeInvalid, "volume %016x is not from before a restore of shard %d", command.VolumeId, t.meta.Shard)
+	}
+	isNew := t.getVolume(command.VolumeId) == nil
+	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
+	if isNew {
+		t.skipEarlierNumbers(volume)
+	}
+	unknown, live := volume.Unknown, volume.Live
+	for _, entry := range command.RemovedFiles {
+		if t.deleteInheritedFile(volume, entry) {
+			outcome.DeletedCount++
+		}
+		t.recordGeneration(volume, entry)
+	}
+	for _, entry := range command.Files {
+		if volume.Unknown.Contains(entry.Generation) {
+			t.recoverFile(volume, entry, outcome)
+		}
+	}
+	recovered := volume.Live.Subtract(live)
+	volume.Inherited = volume.Inherited.Union(recovered)
+	for index := range volume.Holders {
+		volume.Holders[index].Missing = volume.Holders[index].Missing.Union(recovered)
+	}
+	// A new holder starts without a slot, so the copy limit holds. The leader admits it as a returning one.
+	decided := unknown.Subtract(volume.Unknown)
+	for _, copies := range command.Copies {
+		t.applyCopyUpdate(volume, &catalogpb.CopyUpdate{PeerId: copies.PeerId, Listed: []byte(decided.Intersect(seqset.Set(copies.Generations)))})
+	}
+	return Result{Recovery: outcome}
+}
+
+// recordGeneration adds an unknown generation to the manifest. It is dead unless the caller makes it live.
+func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntry) {
+	if volume.Unknown.Contains(entry.Generation) {
+		volume.Unknown = volume.Unknown.Subtract(seqset.Of(entry.Generation))
+		t.write(makeKey(prefixManifest, volume.ID, entry.Generation), entry)
+	}
+}
+
+func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, outcome *wire.RecoverVolumeResponse) {
+	file := t.readFile(entry.FileId)
+	isSameVolume := file.VolumeId == volume.ID
+	switch {
+	case file.DeletedEpoch == t.meta.Epoch,
+		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation:
+		// A client deleted the content after the restore, or a later generation replaced this one.
+		t.recordGeneration(volume, entry)
+		return
+	case isSameVolume && t.deleteInheritedFile(volume, entry):
+		// Only deleted content gets a later generation.
+	case HasGeneration(file):
+		outcome.DuplicateCount++
+		return
+	}
+	t.recordGeneration(volume, entry)
+	volume.Live = volume.Live.Union(seqset.Of(entry.Generation))
+	volume.addBytes(entry.SealedSize, 1)
+	// Packs have no names, so the hash reference is what keeps the file.
+	t.write(makeFileKey(entry.FileId), &catalogpb.FileRecord{
+		State: catalogpb.FileRecord_STATE_COMMITTED, VolumeId: volume.ID, Generation: entry.Generation,
+		SealedSize: entry.SealedSize, HasHashReference: true,
+	})
+	outcome.RecoveredCount++
+}
+
+// deleteInheritedFile deletes a file, with its references, if its generation is inherited and at most the tombstone's.
+func (t *shardTransaction) deleteInheritedFile(volume *Volume, tombstone *wire.FileEntry) bool {
+	file := t.readFile(tombstone.FileId)
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != volume.ID ||
+		file.Generation > tombstone.Generation || !volume.Inherited.Contains(file.Generation) {
+		return false
+	}
+	for _, key := range t.listReferenceKeys(tombstone.FileId) {
+		t.remove(key)
+	}
+	file.HasHashReference, file.NameReferenceCount = false, 0
+	t.deleteFile(tombstone.FileId, file)
+	return true
+}
+
+func (t *shardTransaction) listReferenceKeys(fileID []byte) (keys [][]byte) {
+	prefix := makeReferenceKey(fileID, nil)
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: prefix})
+	if err != nil {
+		t.fail(err)
+		return nil
+	}
+	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
+		keys = append(keys, slices.Clone(iterator.Key()))
+	}
+	t.fail(iterator.Close())
+	return keys
+}

@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// A restore cannot know which generations and placement numbers were issued after its backup, perhaps by another
+// restore of that backup. So it continues from numbers that grow with time faster than a volume uses them.
+const (
+	generationsPerSecond = 1 << 20
+	placementsPerSecond  = 2
+	// minPlacementGap separates a restore's placement numbers from the backup's, whatever the clock says.
+	minPlacementGap = 1 << 16
+)
+
+var numberingOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// CheckRestoreTime returns an error if placement numbers cannot be derived from restoreTime.
+func CheckRestoreTime(restoreTime time.Time) error {
+	limit := numberingOrigin.Add((math.MaxUint32 - 256*minPlacementGap) / placementsPerSecond * time.Second)
+	if restoreTime.Before(numberingOrigin) || restoreTime.After(limit) {
+		return fmt.Errorf("the time is %v; expected a year from %d to %d; set the clock", restoreTime.UTC(), numberingOrigin.Year(), limit.Year())
+	}
+	return nil
+}
+
+// RestoreRoot gives the root state in batch, from a backup or from SeedRoot, the restored cluster's directory.
+func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
+	t := transaction{batch: batch}
+	t.write(makeKey(prefixDirectory), directory)
+	return t.err
+}
+
+// RestoreShard moves the shard state in an indexed batch, from a backup or from SeedShard, to a new epoch.
+// The files of pinnedFileIDs that the shard has get a hash reference.
+func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time, pinnedFileIDs [][]byte) error {
+	t := &shardTransaction{transaction: transaction{batch: batch}, meta: &catalogpb.ShardMeta{}}
+	t.read(makeKey(prefixMeta), t.meta)
+	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
+		return err
+	}
+	seconds := uint64(restoreTime.Sub(numberingOrigin) / time.Second)
+	t.meta.Epoch, t.meta.RestoreTimeMs = epoch, restoreTime.UnixMilli()
+	t.meta.GenerationBase = max(seconds*generationsPerSecond, t.meta.GenerationBase+generationsPerSecond)
+	t.meta.PlacementBase = max(uint32(seconds*placementsPerSecond), t.meta.PlacementBase) + minPlacementGap
+	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
+		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
+		if wire.GetVolumeEpoch(volume.ID) == epoch {
+			return fmt.Errorf("epoch %d was used before; restore again to choose another", epoch)
+		}
+		t.restoreVolume(volume)
+		t.write(key, volume.encode())
+		return t.err
+	})
+	if err != nil {
+		return err
+	}
+	for _, fileID := range pinnedFileIDs {
+		t.pinFile(fileID)
+	}
+	t.flush()
+	return t.err
+}
+
+// pinFile gives a committed file a hash reference, because it may have references that the backup lacks.
+func (t *shardTransaction) pinFile(fileID []byte) {
+	if file := t.readFile(fileID); file.State == catalogpb.FileRecord_STATE_COMMITTED {
+		file.HasHashReference = true
+		t.write(makeFileKey(fileID), file)
+	}
+}
+
+// pinIfNameIsLost keeps the file of an unconfirmed reference from before the restore. The sweep finds no name for the
+// reference, but the name may have been acknowledged after the backup.
+func (t *shardTransaction) pinIfNameIsLost(entry *wire.FileReference) {
+	if wire.GetReferenceTime(entry.Reference) < t.meta.RestoreTimeMs && t.read(makeUnconfirmedKey(entry.Reference), &wire.FileReference{}) {
+		t.pinFile(entry.FileId)
+	}
+}
+
+// FindMissingReferences returns those of references that no committed file has.
+func FindMissingReferences(reader pebble.Reader, references []*wire.FileReference) (missing []*wire.MissingReference, err error) {
+	for index, entry := range references {
+		found, err := readRecord(reader, makeReferenceKey(entry.FileId, entry.Reference), &wire.Empty{})
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			continue
+		}
+		file, err := ReadFile(reader, entry.FileId)
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, &wire.MissingReference{Index: uint32(index), HasFile: file.State == catalogpb.FileRecord_STATE_COMMITTED})
+	}
+	return missing, nil
+}
+
+// restoreVolume cancels the work that was in progress at the backup, whose outcome only the peers know.
+func (t *shardTransaction) restoreVolume(volume *Volume) {
+	// Content that may have been acknowledged after the backup must not return to this volume: a peer would replace its
+	// copy with the new generation, and remove that if the upload were aborted.
+	released := volume.Pending
+	for _, holder := range volume.Holders {
+		released = released.Union(holder.Unremoved)
+	}
+	for generation := range released.All() {
+		fileID := t.readManifestEntry(volume.ID, generation).FileId
+		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation {
+			t.remove(makeFileKey(fileID))
+		}
+	}
+	volume.Unknown, volume.Pending, volume.Inherited = volume.Unknown.Union(volume.Pending), "", volume.Live
+	t.skipEarlierNumbers(volume)
+	volume.Holders = slices.DeleteFunc(volume.Holders, func(holder Holder) bool { return holder.State == HolderStaged })
+	for index := range volume.Holders {
+		// The peer may have dropped the old placement, or received a later one.
+		volume.LastPlacement++
+		volume.Holders[index].Placement, volume.Holders[index].Dropping = volume.LastPlacement, false
+	}
+}
+
+// skipEarlierNumbers moves a volume past every generation and placement number that an earlier epoch may have issued.
+func (t *shardTransaction) skipEarlierNumbers(volume *Volume) {
+	volume.Unknown = volume.Unknown.Union(seqset.Range(volume.LastGeneration+1, t.meta.GenerationBase+1))
+	volume.LastGeneration = max(volume.LastGeneration, t.meta.GenerationBase)
+	volume.LastPlacement = max(volume.LastPlacement, t.meta.PlacementBase)
+}
+
+// GetRecoveryState returns the generations of a volume, which need not exist, that RecoverVolume may change.
+func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set) {
+	if volume := s.GetVolume(volumeID); volume != nil {
+		return volume.Unknown, volume.Inherited.Intersect(volume.Live)
+	}
+	if meta := s.GetMeta(); isRecoverable(meta, volumeID) {
+		return seqset.Range(1, meta.GenerationBase+1), ""
+	}
+	return "", ""
+}
+
+// isRecoverable reports whether a volume is from before the shard's last restore.
+func isRecoverable(meta *catalogpb.ShardMeta, volumeID uint64) bool {
+	return meta.GenerationBase > 0 && wire.GetVolumeShard(volumeID) == meta.Shard && wire.GetVolumeEpoch(volumeID) != meta.Epoch
+}
+
+// ListVolumeIDs returns the IDs of at most limit volumes, in ascending order from firstID.
+func ListVolumeIDs(reader pebble.Reader, firstID uint64, limit int) (volumeIDs []uint64, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: makeKey(prefixVolume, firstID), UpperBound: makeKey(prefixVolume + 1)})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid() && len(volumeIDs) < limit; iterator.Next() {
+		volumeIDs = append(volumeIDs, binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return volumeIDs, iterator.Close()
+}

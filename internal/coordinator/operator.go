@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
+	wire.BeginExport.Handle(mux, c.beginExport)
+	wire.ReadExport.HandleWithPayload(mux, c.readExport)
+	wire.RenewExport.Handle(mux, c.renewExport)
+	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
+	wire.FinishRestore.Handle(mux, c.finishRestore)
+	wire.GetCoordinatorStatus.Handle(mux, c.getCoordinatorStatus)
+	wire.FindPeers.Handle(mux, c.findPeers)
+	handleOnLeader(c, mux, wire.GetRecoveryState, (*shardleader.Leader).GetRecoveryState)
+	handleOnLeader(c, mux, wire.RecoverVolume, (*shardleader.Leader).RecoverVolume)
+	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
+	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)
+}
+
+func (c *coordinator) findGroup(groupID uint32) (*consensus.Group, error) {
+	if group := c.host.GetGroup(groupID); group != nil {
+		return group, nil
+	}
+	return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has no replica of group %d", c.config.AdvertiseAddress, groupID)
+}
+
+func (c *coordinator) beginExport(ctx context.Context, request *wire.BeginExportRequest) (*wire.BeginExportResponse, error) {
+	group, err := c.findGroup(request.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	exportID, err := group.BeginExport(ctx)
+	return &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, ExportId: exportID}, err
+}
+
+func (c *coordinator) readExport(ctx context.Context, request *wire.ReadExportRequest, _ []byte) (*wire.StateChunk, []byte, error) {
+	group, err := c.findGroup(request.GroupId)
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk, err := group.ReadExport(ctx, request.ExportId)
+	return &wire.StateChunk{GroupId: request.GroupId, Sequence: chunk.Sequence, Last: chunk.IsLast}, chunk.Records, err
+}
+
+func (c *coordinator) renewExport(_ context.Context, request *wire.ReadExportRequest) (*wire.Empty, error) {
+	group, err := c.findGroup(request.GroupId)
+	if err == nil {
+		group.RenewExport(request.ExportId)
+	}
+	return &wire.Empty{}, err
+}
+
+func (c *coordinator) stageRestore(_ context.Context, request *wire.StageRestoreRequest, records []byte) (*wire.Empty, []byte, error) {
+	chunk := consensus.Chunk{Sequence: request.Chunk.GetSequence(), IsLast: request.Chunk.GetLast(), Records: records}
+	return &wire.Empty{}, nil, c.host.ImportChunk(request.Chunk.GetGroupId(), uint64(request.Epoch), chunk)
+}
+
+// finishRestore creates this coordinator's replicas in a new epoch, from the staged backup or without files.
+func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRestoreRequest) (*wire.Empty, error) {
+	directory, restoreTime := request.Directory, time.UnixMilli(request.TimeMs)
+	if _, err := c.bootstrap(ctx, &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {
+		return nil, err
+	}
+	if err := catalog.CheckRestoreTime(restoreTime); err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	}
+	for index, members := range directory.Groups {
+		if !slices.Contains(members.ListAddresses(), c.config.AdvertiseAddress) {
+			continue
+		}
+		groupID := uint32(index)
+		seed := func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) }
+		var err error
+		if request.HasBackup {
+			err = c.host.BootstrapFromImport(groupID, uint64(directory.Epoch), members.Voters, members.Learners, seed)
+		} else {
+			err = c.host.Bootstrap(groupID, members.Voters, members.Learners, seed)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &wire.Empty{}, nil
+}
+
+func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.FinishRestoreRequest) error {
+	switch {
+	case groupID == wire.RootGroup && request.HasBackup:
+		return catalog.RestoreRoot(batch, request.Directory)
+	case groupID == wire.RootGroup:
+		return catalog.SeedRoot(batch, request.Directory)
+	case !request.HasBackup:
+		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
+			return err
+		}
+	}
+	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs), request.PinnedFileIds)
+}
+
+func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
+	response := &wire.CoordinatorStatus{Address: c.config.AdvertiseAddress}
+	for _, group := range c.host.ListGroups() {
+		status := group.GetStatus()
+		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{
+			GroupId: group.ID(), Epoch: getEpoch(group), IsLeader: status.IsLeader, IsCurrent: status.HasState && !status.Recovering,
+			Members: &wire.GroupMembers{Voters: status.Voters, Learners: status.Learners},
+		})
+	}
+	return response, nil
+}
+
+func (c *coordinator) findPeers(_ context.Context, request *wire.FindPeersRequest) (*wire.FindPeersResponse, error) {
+	c.mutex.RLock()
+	current := c.roster
+	c.mutex.RUnlock()
+	if current == nil {
+		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
+	}
+	response := &wire.FindPeersResponse{}
+	current.Read(func(table *roster.Table) {
+		for _, peer := range table.Peers {
+			if strings.EqualFold(request.NameOrId, peer.Spec.GetName()) || strings.EqualFold(request.NameOrId, fmt.Sprintf("%016x", peer.ID)) {
+				response.Peers = append(response.Peers, &wire.PeerRecord{PeerId: peer.ID, Spec: peer.Spec})
+			}
+		}
+	})
+	return response, nil
+}
