@@ -75,7 +75,7 @@ func newUsageCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), duration)
 			defer cancel()
-			report, _ := usage.Measure(ctx, interval, func() []usage.Process { return processes })
+			report := usage.Measure(ctx, interval, func() []usage.Process { return processes })
 			return printReport(command, usageResult{report})
 		},
 	}

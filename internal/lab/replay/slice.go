@@ -13,9 +13,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const usageInterval = 5 * time.Second
+const (
+	usageInterval    = 5 * time.Second
+	readCountTimeout = 2 * time.Second
+)
 
 // connectServers returns a replay of all peers, without processes, whose settings are those of the servers.
 func connectServers(ctx context.Context, source *trace.Trace, options Options) (*Replay, error) {
@@ -78,7 +82,7 @@ func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
 	r.cluster, err = localcluster.StartPeers(ctx, localcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, Peers: p.listPeerOptions(), Logger: r.options.Logger,
 	}, r.servers.Authority, directory.GatewayAddresses)
-	r.driver.nodes, r.meter = r.cluster, &peerMeter{plan: p, cluster: r.cluster}
+	r.driver.nodes, r.meter = r.cluster, &peerMeter{plan: p, cluster: r.cluster, servers: r.servers}
 	return err
 }
 
@@ -89,27 +93,27 @@ type StableShares struct {
 	StoredBytes      int64   `json:"stored_bytes"`
 	TotalStoredBytes int64   `json:"total_stored_bytes"`
 	StoredShare      float64 `json:"stored_share"`
-	// Sent bytes are what the processes wrote during the window, less the growth of their files: reads, but also
-	// repair, heartbeats and handshakes.
-	SentBytes      int64   `json:"sent_bytes"`
-	TotalSentBytes int64   `json:"total_sent_bytes"`
-	SentShare      float64 `json:"sent_share"`
+	// Reads are the fetches for clients during the window, as counted by the gateways that answer at its end.
+	ReadCount      int64   `json:"reads"`
+	TotalReadCount int64   `json:"total_reads"`
+	ReadShare      float64 `json:"read_share"`
 }
 
 func (s *StableShares) add(other *StableShares) {
 	s.PeerCount += other.PeerCount
 	s.StoredBytes += other.StoredBytes
 	s.TotalStoredBytes += other.TotalStoredBytes
-	s.SentBytes += other.SentBytes
-	s.TotalSentBytes += other.TotalSentBytes
+	s.ReadCount += other.ReadCount
+	s.TotalReadCount += other.TotalReadCount
 	s.StoredShare = float64(s.StoredBytes) / float64(max(s.TotalStoredBytes, 1))
-	s.SentShare = float64(s.SentBytes) / float64(max(s.TotalSentBytes, 1))
+	s.ReadShare = float64(s.ReadCount) / float64(max(s.TotalReadCount, 1))
 }
 
 // peerMeter measures a slice's peers from outside. The cluster's nodes are parallel to the plan's peers.
 type peerMeter struct {
 	plan    *plan
 	cluster *localcluster.Cluster
+	servers *remote.Servers
 
 	mutex  sync.Mutex
 	shares *StableShares
@@ -121,15 +125,19 @@ func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		initialSizes := m.measureDirectories()
-		report, writtenBytes := usage.Measure(ctx, usageInterval, m.listProcesses)
+		initialReadCounts := m.fetchReadCounts(ctx)
+		report := usage.Measure(ctx, usageInterval, m.listProcesses)
+		readCounts := map[uint64]int64{}
+		for key, count := range m.fetchReadCounts(context.WithoutCancel(ctx)) {
+			// A gateway that restarted counts from zero.
+			readCounts[key.peerID] += max(0, count-initialReadCounts[key])
+		}
 		shares := &StableShares{}
 		for index, size := range m.measureDirectories() {
 			peer := &m.plan.peers[index]
-			sentBytes := max(0, int64(writtenBytes[peer.spec.Name])-max(0, size-initialSizes[index]))
-			added := StableShares{TotalStoredBytes: size, TotalSentBytes: sentBytes}
+			added := StableShares{TotalStoredBytes: size, TotalReadCount: readCounts[m.servers.GetPeerID(peer.spec.Name)]}
 			if peer.isStable {
-				added.PeerCount, added.StoredBytes, added.SentBytes = 1, size, sentBytes
+				added.PeerCount, added.StoredBytes, added.ReadCount = 1, size, added.TotalReadCount
 			}
 			shares.add(&added)
 		}
@@ -143,6 +151,30 @@ func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
 	}
 }
 
+type readCountKey struct {
+	gatewayAddress string
+	peerID         uint64
+}
+
+// fetchReadCounts returns the counts of the slice's peers, from the gateways that answer.
+func (m *peerMeter) fetchReadCounts(ctx context.Context) map[readCountKey]int64 {
+	counts, isLocal := map[readCountKey]int64{}, map[uint64]bool{}
+	for _, peer := range m.plan.peers {
+		isLocal[m.servers.GetPeerID(peer.spec.Name)] = true
+	}
+	for _, address := range m.servers.Client.GetDirectory().GetGatewayAddresses() {
+		callContext, cancel := context.WithTimeout(ctx, readCountTimeout)
+		reads, _ := wire.GetPeerReads.Call(callContext, m.servers.Pool.Get(address), &wire.Empty{})
+		cancel()
+		for index, peerID := range reads.GetPeerIds() {
+			if isLocal[peerID] {
+				counts[readCountKey{address, peerID}] = reads.ReadCounts[index]
+			}
+		}
+	}
+	return counts
+}
+
 func (m *peerMeter) getResults() (*StableShares, usage.Report) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -152,7 +184,7 @@ func (m *peerMeter) getResults() (*StableShares, usage.Report) {
 func (m *peerMeter) listProcesses() (processes []usage.Process) {
 	for _, node := range m.cluster.Manifest().Nodes {
 		if node.PID != 0 {
-			processes = append(processes, usage.Process{Name: node.Name, Role: node.Role, PID: node.PID})
+			processes = append(processes, usage.Process{Role: node.Role, PID: node.PID})
 		}
 	}
 	return processes

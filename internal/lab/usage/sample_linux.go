@@ -13,6 +13,5 @@ func readSample(pid int) (sample, error) {
 	}
 	stat, statErr := process.Stat()
 	memory, memoryErr := process.ProcSMapsRollup()
-	counters, ioErr := process.IO()
-	return sample{cpuSeconds: stat.CPUTime(), pssBytes: memory.Pss, writtenBytes: counters.WChar}, errors.Join(statErr, memoryErr, ioErr)
+	return sample{cpuSeconds: stat.CPUTime(), pssBytes: memory.Pss}, errors.Join(statErr, memoryErr)
 }

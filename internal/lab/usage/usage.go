@@ -1,4 +1,4 @@
-// Package usage measures processes' CPU time, memory and output by sampling Linux's /proc.
+// Package usage measures processes' CPU time and memory by sampling Linux's /proc.
 //
 // What a process does between its last sample and its exit is not counted.
 package usage
@@ -14,10 +14,10 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// Process is a process to measure. Name stays the same when a node restarts with another PID.
+// Process is a process to measure.
 type Process struct {
-	Name, Role string
-	PID        int
+	Role string
+	PID  int
 }
 
 // RoleUsage describes the processes of one role. Means are over the samples.
@@ -61,16 +61,15 @@ func (r Report) WriteSummary(writer io.Writer) error {
 	return nil
 }
 
-// sample is one reading of a process. writtenBytes covers files and sockets.
+// sample is one reading of a process.
 type sample struct {
-	cpuSeconds             float64
-	pssBytes, writtenBytes uint64
+	cpuSeconds float64
+	pssBytes   uint64
 }
 
-// Measure samples the processes at once, then at each interval, and last when ctx ends. It also returns the bytes that
-// each name wrote to files and sockets meanwhile.
-func Measure(ctx context.Context, interval time.Duration, listProcesses func() []Process) (Report, map[string]uint64) {
-	report, writtenBytes := Report{}, map[string]uint64{}
+// Measure samples the processes at once, then at each interval, and last when ctx ends.
+func Measure(ctx context.Context, interval time.Duration, listProcesses func() []Process) Report {
+	report := Report{}
 	start := time.Now()
 	previous, previousTime, sampleCount := readSamples(listProcesses()), start, 0.0
 	for isLast := false; !isLast; sampleCount++ {
@@ -90,7 +89,6 @@ func Measure(ctx context.Context, interval time.Duration, listProcesses func() [
 			u.MaxProcessCores = max(u.MaxProcessCores, cpuSeconds/max(now.Sub(previousTime), interval).Seconds())
 			u.MaxProcessPSSBytes = max(u.MaxProcessPSSBytes, reading.pssBytes)
 			report[process.Role] = u
-			writtenBytes[process.Name] += reading.writtenBytes - before.writtenBytes
 		}
 		previous, previousTime = current, now
 	}
@@ -100,7 +98,7 @@ func Measure(ctx context.Context, interval time.Duration, listProcesses func() [
 		u.MeanCores /= previousTime.Sub(start).Seconds()
 		report[role] = u
 	}
-	return report, writtenBytes
+	return report
 }
 
 // readSamples omits the processes that have ended.

@@ -1,0 +1,180 @@
+package bigcatalog
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/lab/remote"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	operationTimeout = 30 * time.Second
+	failureDelay     = 50 * time.Millisecond
+	// uploadSize makes a volume of 256 MiB hold as many files as the archive's do.
+	uploadSize = meanFileSize
+)
+
+var errWrongAnswer = errors.New("wrong answer")
+
+// MeasureOptions describes closed-loop clients of the shards' leaders.
+type MeasureOptions struct {
+	Size
+	LookupClientCount, CommitClientCount int
+	Duration                             time.Duration
+}
+
+// OperationReport describes one kind of operation. Latencies include failed operations, and the retries within one.
+type OperationReport struct {
+	Count           int64   `json:"count"`
+	PerSecond       float64 `json:"per_s"`
+	ErrorCount      int64   `json:"errors"`
+	WrongCount      int64   `json:"wrong_answers"`
+	FirstError      string  `json:"first_error,omitempty"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+	MaxMilliseconds float64 `json:"max_ms"`
+	// CountsBySecond counts the successes that ended in each second.
+	CountsBySecond []int64 `json:"counts_by_second"`
+}
+
+// MeasureReport is the result of Measure.
+type MeasureReport struct {
+	Lookups OperationReport `json:"lookups"`
+	Commits OperationReport `json:"commits"`
+}
+
+// Err returns nil when every answer was right.
+func (r *MeasureReport) Err() error {
+	if count := r.Lookups.WrongCount + r.Commits.WrongCount; count > 0 {
+		return fmt.Errorf("wrong answers is %d, expected 0", count)
+	}
+	return nil
+}
+
+// WriteSummary prints the report for a person.
+func (r *MeasureReport) WriteSummary(writer io.Writer) error {
+	writeRow := func(label string, o *OperationReport) error {
+		_, err := fmt.Fprintf(writer, "%-20s%.0f/s; p50 %.1f ms, p99 %.1f ms, max %.0f ms; %d errors, %d wrong answers %s\n",
+			label, o.PerSecond, o.P50Milliseconds, o.P99Milliseconds, o.MaxMilliseconds, o.ErrorCount, o.WrongCount, o.FirstError)
+		return err
+	}
+	return errors.Join(writeRow("Lookups", &r.Lookups), writeRow("Commits", &r.Commits))
+}
+
+// Measure looks up uniformly chosen generated records and checks each answer. It also commits new records as a gateway
+// does, but writes no bytes, so it must run only against a generated catalog. Commits need online peers.
+func Measure(ctx context.Context, servers *remote.Servers, options MeasureOptions) (*MeasureReport, error) {
+	directory := servers.Directory
+	if !slices.ContainsFunc(directory.Credentials, func(credential *wire.Credential) bool { return credential.AccessKey == accessKey }) {
+		return nil, errors.New("the cluster was not created by catalog fill; commits without bytes would damage its catalog")
+	}
+	if err := options.Validate(directory.Settings); err != nil {
+		return nil, err
+	}
+	var layouts []*shardLayout
+	for shard := range directory.Settings.ShardCount {
+		layouts = append(layouts, newShardLayout(options.Size, directory, shard))
+	}
+	report := &MeasureReport{}
+	var group sync.WaitGroup
+	group.Go(func() {
+		report.Lookups = runClients(ctx, options.LookupClientCount, options.Duration, func(ctx context.Context) error {
+			return checkLookup(ctx, servers, layouts[rand.N(len(layouts))])
+		})
+	})
+	group.Go(func() {
+		report.Commits = runClients(ctx, options.CommitClientCount, options.Duration, func(ctx context.Context) error { return commitRecord(ctx, servers) })
+	})
+	group.Wait()
+	return report, ctx.Err()
+}
+
+func checkLookup(ctx context.Context, servers *remote.Servers, layout *shardLayout) error {
+	file, volumeIndex := layout.getFile(rand.N(layout.FileCount))
+	response, err := wire.Lookup.Call(ctx, servers.Client.GetLeader(wire.GetShardGroup(layout.Shard)), &wire.LookupRequest{Shard: layout.Shard, FileId: file.FileId})
+	if err != nil {
+		return err
+	}
+	if !proto.Equal(response.File, file) || response.VolumeId != layout.GetVolumeID(volumeIndex) || !slices.Equal(response.PeerIds, layout.listHolders(volumeIndex)) {
+		return fmt.Errorf("%w: lookup of %x returned %v", errWrongAnswer, file.FileId, response)
+	}
+	return nil
+}
+
+// commitRecord makes an upload's two Raft commits.
+func commitRecord(ctx context.Context, servers *remote.Servers) error {
+	var id crypt.FileID
+	_, _ = cryptorand.Read(id[:]) // It never returns an error.
+	shard := wire.GetFileShard(id, servers.Directory.Settings.ShardCount)
+	leader := servers.Client.GetLeader(wire.GetShardGroup(shard))
+	intent, err := wire.BeginUpload.Call(ctx, leader, &wire.BeginUploadRequest{Shard: shard, FileId: id[:], SealedSize: uploadSize})
+	if err != nil {
+		return err
+	}
+	if intent.Known {
+		return fmt.Errorf("%w: new file ID %s is known", errWrongAnswer, id)
+	}
+	request := &wire.CommitUploadRequest{Shard: shard, FileId: id[:], VolumeId: intent.VolumeId, Generation: intent.Generation}
+	for _, target := range intent.Targets {
+		request.Placements = append(request.Placements, target.Placement)
+	}
+	_, err = wire.CommitUpload.Call(ctx, leader, request)
+	return err
+}
+
+func runClients(ctx context.Context, clientCount int, duration time.Duration, operate func(context.Context) error) OperationReport {
+	var (
+		group sync.WaitGroup
+		mutex sync.Mutex
+	)
+	report := OperationReport{CountsBySecond: make([]int64, (duration+time.Second-1)/time.Second)}
+	latencies := hdrhistogram.New(1, 2*operationTimeout.Microseconds(), 3)
+	start := time.Now()
+	record := func(latency time.Duration, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		_ = latencies.RecordValue(min(latency, operationTimeout).Microseconds()) // The value is within range.
+		switch elapsed := time.Since(start); {
+		case errors.Is(err, errWrongAnswer):
+			report.WrongCount++
+		case err != nil:
+			report.ErrorCount++
+		case elapsed < duration:
+			report.Count++
+			report.CountsBySecond[elapsed/time.Second]++
+		}
+		if err != nil && report.FirstError == "" {
+			report.FirstError = err.Error()
+		}
+	}
+	for range clientCount {
+		group.Go(func() {
+			for now := time.Now(); now.Sub(start) < duration && ctx.Err() == nil; now = time.Now() {
+				callContext, cancel := context.WithTimeout(ctx, operationTimeout)
+				err := operate(callContext)
+				cancel()
+				if record(time.Since(now), err); err != nil {
+					time.Sleep(failureDelay)
+				}
+			}
+		})
+	}
+	group.Wait()
+	report.PerSecond = float64(report.Count) / duration.Seconds()
+	report.P50Milliseconds = float64(latencies.ValueAtPercentile(50)) / 1000
+	report.P99Milliseconds = float64(latencies.ValueAtPercentile(99)) / 1000
+	report.MaxMilliseconds = float64(latencies.Max()) / 1000
+	return report
+}

@@ -1,0 +1,104 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
+	"github.com/selwyn-commons/holdfast/internal/lab/remote"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func newCatalogCommand() *cobra.Command {
+	command := &cobra.Command{Use: "catalog", Short: "Measure coordinators with a large catalog of generated records"}
+	command.AddCommand(newCatalogFillCommand(), newCatalogMeasureCommand())
+	return command
+}
+
+func addCatalogSizeFlags(flags *pflag.FlagSet, size *bigcatalog.Size) {
+	flags.Uint64Var(&size.RecordCount, "records", 200_000_000, "generated file records in all shards")
+	flags.Uint64Var(&size.VolumeCount, "volumes", 1_000_000, "generated volumes in all shards")
+	flags.Uint64Var(&size.PeerCount, "peers", 30_000, "peers that hold the generated volumes, and never connect")
+}
+
+func newCatalogFillCommand() *cobra.Command {
+	options := bigcatalog.FillOptions{Settings: wire.NewDefaultSettings()}
+	var clusterFilePath string
+	command := &cobra.Command{
+		Use:   "fill --cluster-file FILE --data-directory DIR --advertise-address HOST:PORT",
+		Short: "Create one coordinator's data directory with generated records",
+		Long:  "Run it for every coordinator with the same flags, in place of the bootstrap by holdfast init. No record has bytes behind it.",
+		Args:  cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&clusterFilePath, "cluster-file", "", "cluster file, which holdfast init writes before it waits for coordinators")
+	flags.StringVar(&options.DataDirectory, "data-directory", "", "new data directory of the coordinator")
+	flags.StringVar(&options.Address, "advertise-address", "", "the coordinator's address in the cluster file")
+	addCatalogSizeFlags(flags, &options.Size)
+	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster-file"), command.MarkFlagRequired("data-directory"), command.MarkFlagRequired("advertise-address")))
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Cluster, err = identity.LoadClusterFile(clusterFilePath); err != nil {
+			return err
+		}
+		options.Settings.ReplicaCount = localcluster.ChooseReplicaCount(len(options.Cluster.CoordinatorAddresses))
+		if err := settingsFlags.Apply(options.Settings); err != nil {
+			return err
+		}
+		options.Logger = newProgressLogger(command)
+		report, err := bigcatalog.Fill(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		options.Cluster.Initialized = true
+		if err := options.Cluster.Save(clusterFilePath); err != nil {
+			return err
+		}
+		return cliutil.PrintResult(command, report,
+			fmt.Sprintf("Wrote %d records of %d shards in %.0f s. The token is %s\n", report.RecordCount, report.ShardCount, report.Seconds, report.Token))
+	}
+	return command
+}
+
+func newCatalogMeasureCommand() *cobra.Command {
+	var (
+		options         bigcatalog.MeasureOptions
+		clusterFilePath string
+	)
+	command := &cobra.Command{
+		Use:   "measure --cluster-file FILE",
+		Short: "Send checked lookups, and commits without bytes, to a generated catalog",
+		Long:  "Give it the sizes that catalog fill had. Commits need a gateway and online peers. Exits with status 1 after a wrong answer.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Duration <= 0 || options.Duration > 24*time.Hour {
+				return cliutil.UsageErrorf("duration is %v; expected more than 0 and at most 24h", options.Duration)
+			}
+			servers, err := remote.Connect(command.Context(), clusterFilePath, newProgressLogger(command))
+			if err != nil {
+				return err
+			}
+			defer servers.Close()
+			report, err := bigcatalog.Measure(command.Context(), servers, options)
+			if err != nil {
+				return err
+			}
+			return errors.Join(printReport(command, report), report.Err())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&clusterFilePath, "cluster-file", "", "cluster file of the running coordinators")
+	addCatalogSizeFlags(flags, &options.Size)
+	flags.IntVar(&options.LookupClientCount, "lookup-clients", 256, "concurrent lookups")
+	flags.IntVar(&options.CommitClientCount, "commit-clients", 0, "concurrent uploads without bytes")
+	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
+	cobra.CheckErr(command.MarkFlagRequired("cluster-file"))
+	return command
+}
