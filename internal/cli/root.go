@@ -24,12 +24,13 @@ To try it on one machine:
   holdfast put --cluster trial/cluster.json FILE
 
 Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
-6 conflict, 7 hash mismatch, 130 interrupted.`,
+6 conflict, 7 hash mismatch, 8 degraded, 9 unreadable, 130 interrupted.`,
 		Version: cliutil.GetVersion(),
 	}
 	cliutil.AddJSONFlag(root)
 	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newRemoveCommand(), newStatusCommand())
 	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
+	addGroup(root, "Administration commands:", newAdministrationCommands()...)
 	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newPeerCommand())
 	root.AddCommand(newVersionCommand())
 	return root

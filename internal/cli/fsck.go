@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var minCopies int
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild file records from the peers' packs after a restore",
+		Long: `Record the files that the online peers have and the restored catalog lacks, and delete those that the peers'
+tombstones cover. A gateway reads and verifies each file first. Run it again as more peers come online.
+
+Exit code 8 means that something was left unrecorded; its copies are kept.`,
+	}, func(ctx context.Context, run *operatorRun) error {
+		if minCopies < 1 {
+			return cliutil.UsageErrorf("--min-copies is %d; expected at least 1", minCopies)
+		}
+		report, err := run.Recover(ctx, minCopies)
+		if err != nil {
+			return err
+		}
+		if err := cliutil.PrintResult(run.command, report, describeRecovery(report)); err != nil || report.IsComplete() {
+			return err
+		}
+		return cliutil.WithExitCode(cliutil.ExitDegraded, errors.New("the recovery is incomplete"))
+	})
+	command.Flags().IntVar(&minCopies, "min-copies", 2, "peers that must list a file; with 1, a single peer can bring back a deleted file")
+	return command
+}
+
+func describeRecovery(report *operator.RecoveryReport) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d files recovered and %d deleted, from %d volumes on %d peers\n", report.RecoveredFiles, report.DeletedFiles, report.Volumes, report.PeersListed)
+	for _, line := range []struct {
+		count   int64
+		meaning string
+	}{
+		{report.PeersFailed, "peers failed to list their packs; run recover again"},
+		{report.UnconfirmedFiles, "files are on too few online peers; run recover again later, or with --min-copies 1"},
+		{report.UnverifiedFiles, "files could not be read back and verified"},
+		{report.DuplicateFiles, "files are recorded in another volume; these extra copies are outside the copy limit"},
+		{report.WrongShardFiles, "files belong to no shard; restore again with the lost cluster's --shards"},
+		{report.UnreferencedNames, "names were given their missing references"},
+	} {
+		if line.count > 0 {
+			fmt.Fprintf(&text, "%d %s\n", line.count, line.meaning)
+		}
+	}
+	return text.String() + describeDanglingNames(report.NameReport)
+}
+
+func describeDanglingNames(report operator.NameReport) string {
+	if report.DanglingNames == 0 {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d names have no file; upload or delete them again:\n", report.DanglingNames)
+	for _, name := range report.FirstDanglingNames {
+		fmt.Fprintf(&text, "  %q\n", name)
+	}
+	return text.String()
+}
+
+func newFsckCommand() *cobra.Command {
+	var options operator.CheckOptions
+	var checksNames bool
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "fsck",
+		Short: "List the files that are lost, unreachable, at risk or over the copy limit",
+		Long: `Classify every file, and list one page of those with a problem. The counts and the exit code cover all files.
+
+Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a file or name is unreadable,
+4 the check could not be completed.`,
+	}, func(ctx context.Context, run *operatorRun) error {
+		if options.Limit < 1 || options.Limit > operator.MaxFindings {
+			return cliutil.UsageErrorf("--limit is %d; expected 1 to %d", options.Limit, operator.MaxFindings)
+		}
+		report, err := run.CheckFiles(ctx, options)
+		if err == nil && checksNames {
+			report.NameReport, err = run.CheckNames(ctx, false)
+		}
+		if err != nil {
+			return err
+		}
+		if err := cliutil.PrintResult(run.command, report, describeCheck(report)); err != nil {
+			return err
+		}
+		return getCheckError(report)
+	})
+	flags := command.Flags()
+	flags.IntVar(&options.Limit, "limit", 1000, "most files to list")
+	flags.Var(&options.After, "after", "list the files after an earlier run's next_cursor")
+	flags.BoolVar(&options.Verify, "verify", false, "read back every copy on an online peer; bad copies stop counting")
+	flags.BoolVar(&checksNames, "names", false, "also check that every S3 name has its file and reference")
+	return command
+}
+
+func describeCheck(report *operator.CheckReport) string {
+	var text strings.Builder
+	for _, finding := range report.Findings {
+		fmt.Fprintf(&text, "%s  %s\n", finding.FileID, strings.Join(finding.Problems, ","))
+	}
+	if report.NextCursor != "" {
+		fmt.Fprintf(&text, "for the next page, pass --after %s\n", report.NextCursor)
+	}
+	fmt.Fprintf(&text, "%d files", report.FileCount)
+	for _, problem := range operator.Problems {
+		fmt.Fprintf(&text, ", %d %s", report.ProblemCounts[problem], problem)
+	}
+	text.WriteString("\n")
+	if report.UnreferencedNames > 0 {
+		fmt.Fprintf(&text, "%d names lack their references; run holdfast recover\n", report.UnreferencedNames)
+	}
+	return text.String() + describeDanglingNames(report.NameReport)
+}
+
+func getCheckError(report *operator.CheckReport) error {
+	if count := report.ProblemCounts[wire.ProblemLost] + report.ProblemCounts[wire.ProblemUnreachable] + report.DanglingNames; count > 0 {
+		return cliutil.WithExitCode(cliutil.ExitUnreadable, fmt.Errorf("%d files or names cannot be read", count))
+	}
+	problemCount := report.UnreferencedNames
+	for _, count := range report.ProblemCounts {
+		problemCount += count
+	}
+	if problemCount > 0 {
+		return cliutil.WithExitCode(cliutil.ExitDegraded, fmt.Errorf("every file is readable, but there are %d problems", problemCount))
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func newCoordinatorsCommand() *cobra.Command {
+	list := newOperatorCommand(&cobra.Command{Use: "list", Short: "List the coordinators and their replicas"},
+		func(ctx context.Context, run *operatorRun) error {
+			directory, err := run.GetDirectory(ctx)
+			if err != nil {
+				return err
+			}
+			return printCoordinators(ctx, run, directory)
+		})
+	return newParentCommand("coordinators", "List, add, replace and remove coordinators while serving", list,
+		newChangeCommand("add NEW", "Move a share of the replicas to a running, empty coordinator"),
+		newChangeCommand("replace OLD NEW", "Move a coordinator's replicas to a running, empty one; OLD may be down"),
+		newChangeCommand("remove OLD", "Move a coordinator's replicas to the others"))
+}
+
+// newChangeCommand returns a command whose arguments are the OLD and NEW addresses that usage names.
+func newChangeCommand(usage, summary string) *cobra.Command {
+	var waitTimeout time.Duration
+	parameters := strings.Fields(usage)[1:]
+	command := newOperatorCommand(&cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(len(parameters))},
+		func(ctx context.Context, run *operatorRun) error {
+			addresses := map[string]string{}
+			for index, parameter := range parameters {
+				addresses[parameter] = run.arguments[index]
+				if err := checkDialAddresses(parameter, run.arguments[index]); err != nil {
+					return err
+				}
+			}
+			if addresses["OLD"] == addresses["NEW"] {
+				return cliutil.UsageErrorf("OLD and NEW are both %s; a coordinator that restarts with an empty disk at its address needs no command", addresses["OLD"])
+			}
+			directory, err := run.ChangeCoordinators(ctx, addresses["NEW"], addresses["OLD"], waitTimeout)
+			if err == nil {
+				err = run.saveCoordinators(directory.CoordinatorAddresses)
+			}
+			if err != nil {
+				return err
+			}
+			run.command.PrintErrf("The replicas have moved. Copy the updated %s to every server, for its next start.\n", run.clusterFilePath)
+			if addresses["OLD"] != "" {
+				run.command.PrintErrf("Coordinator %s can now be stopped.\n", addresses["OLD"])
+			}
+			return printCoordinators(ctx, run, directory)
+		})
+	command.Flags().DurationVar(&waitTimeout, "wait", time.Hour, "how long to wait for the replicas to move")
+	return command
+}
+
+type coordinatorRow struct {
+	Address string `json:"address"`
+	// State is down, leaving, catching_up or current.
+	State string `json:"state"`
+	// VoterCount is the directory's assignment, and LeaderCount what the coordinator reports.
+	VoterCount  int `json:"voter_count"`
+	LeaderCount int `json:"leader_count"`
+}
+
+func printCoordinators(ctx context.Context, run *operatorRun, directory *wire.Directory) error {
+	statuses := run.GetCoordinatorStatuses(ctx, directory)
+	var rows []coordinatorRow
+	var text strings.Builder
+	for _, address := range slices.Sorted(slices.Values(directory.Groups[wire.RootGroup].ListAddresses())) {
+		row := coordinatorRow{Address: address, State: "current"}
+		for groupID, members := range directory.Groups {
+			replica := statuses.FindReplica(address, groupID)
+			if slices.Contains(members.Voters, address) {
+				row.VoterCount++
+			}
+			if replica.GetIsLeader() {
+				row.LeaderCount++
+			}
+			if slices.Contains(members.ListAddresses(), address) && !replica.GetIsCurrent() {
+				row.State = "catching_up"
+			}
+		}
+		if statuses[address] == nil {
+			row.State = "down"
+		} else if !slices.Contains(directory.CoordinatorAddresses, address) {
+			row.State = "leaving"
+		}
+		rows = append(rows, row)
+		fmt.Fprintf(&text, "%s  %-11s  votes in %d groups, leads %d\n", address, row.State, row.VoterCount, row.LeaderCount)
+	}
+	return cliutil.PrintResult(run.command, map[string]any{"epoch": directory.Epoch, "coordinators": rows}, text.String())
+}
+
+func newGatewaysCommand() *cobra.Command {
+	return newParentCommand("gateways", "List and remove gateways; a gateway adds itself when it starts",
+		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the gateways' link addresses"}, func(ctx context.Context, run *operatorRun) error {
+			directory, err := run.GetCurrentDirectory(ctx)
+			if err != nil {
+				return err
+			}
+			return printGateways(ctx, run, directory)
+		}),
+		newOperatorCommand(&cobra.Command{Use: "remove ADDRESS", Short: "Remove a stopped gateway", Args: cobra.ExactArgs(1)}, removeGateway))
+}
+
+func removeGateway(ctx context.Context, run *operatorRun) error {
+	address := run.arguments[0]
+	directory, err := run.GetCurrentDirectory(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !slices.Contains(directory.GatewayAddresses, address):
+		return link.Errorf(link.CodeNotFound, "%s is not a gateway's link address; the gateways are %v", address, directory.GatewayAddresses)
+	case run.IsServerRunning(ctx, address):
+		return link.Errorf(link.CodeConflict, "gateway %s is running, and would add itself again; stop it first", address)
+	case len(directory.GatewayAddresses) == 1:
+		return link.Errorf(link.CodeConflict, "%s is the last gateway; start another one first", address)
+	}
+	if directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveGateway: address}); err != nil {
+		return err
+	}
+	return printGateways(ctx, run, directory)
+}
+
+func printGateways(ctx context.Context, run *operatorRun, directory *wire.Directory) error {
+	rows := []map[string]string{}
+	var text strings.Builder
+	for _, address := range directory.GatewayAddresses {
+		state := "down"
+		if run.IsServerRunning(ctx, address) {
+			state = "running"
+		}
+		rows = append(rows, map[string]string{"address": address, "state": state})
+		fmt.Fprintf(&text, "%s  %s\n", address, state)
+	}
+	return cliutil.PrintResult(run.command, map[string]any{"gateways": rows}, text.String())
+}

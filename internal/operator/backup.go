@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// exportRenewInterval is how often the exports that wait for their turn are kept open.
+const exportRenewInterval = 30 * time.Second
+
+// BackupSummary describes a backup file.
+type BackupSummary struct {
+	Created     time.Time `json:"created"`
+	Epoch       uint32    `json:"epoch"`
+	ShardCount  uint32    `json:"shard_count"`
+	RecordBytes int64     `json:"record_bytes"`
+}
+
+func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary {
+	return BackupSummary{time.UnixMilli(header.CreatedMs).UTC(), header.Directory.Epoch, header.Directory.Settings.ShardCount, recordBytes}
+}
+
+// Backup atomically writes every key of every group to path. It holds one chunk in memory at a time.
+func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error) {
+	directory, err := s.GetCurrentDirectory(ctx)
+	if err != nil {
+		return BackupSummary{}, err
+	}
+	header, recordBytes := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}, int64(0)
+	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) error {
+		return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
+			return s.exportGroups(ctx, len(directory.Groups), func(chunk *wire.StateChunk) error {
+				recordBytes += int64(len(chunk.Records))
+				return write(chunk)
+			})
+		})
+	})
+	return summarizeBackup(header, recordBytes), err
+}
+
+// exportGroups fixes all groups' views at once, so that few changes fall between them, and then reads one after another.
+func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
+	exports := make([]*wire.BeginExportResponse, groupCount)
+	var calls errgroup.Group
+	for groupID := range uint32(groupCount) {
+		calls.Go(func() (err error) {
+			exports[groupID], err = wire.BeginExport.Call(ctx, s.getLeader(groupID), &wire.BeginExportRequest{GroupId: groupID})
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer cancel()
+	renewals.Go(func() { s.renewExports(ctx, exports) })
+	for index, export := range exports {
+		request := &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId}
+		for isLast := false; !isLast; {
+			chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(s.getServer(export.Address)), request, nil)
+			if err != nil {
+				return fmt.Errorf("read group %d from %s: %w; run backup again", index, export.Address, err)
+			}
+			chunk.Records, isLast = records, chunk.Last
+			if err := write(chunk); err != nil {
+				return err
+			}
+		}
+		s.logger.Info("group saved", "group", index, "groups", groupCount)
+	}
+	return nil
+}
+
+func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportResponse) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(exportRenewInterval):
+		}
+		for index, export := range exports {
+			// A finished export fails here, and an unfinished one that fails also fails its next read.
+			_, _ = wire.RenewExport.Call(ctx, s.getServer(export.Address), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// MaxFindings is the largest page of findings.
+const MaxFindings = 50_000
+
+// Cursor is a position in the order of findings. The zero value precedes all.
+type Cursor struct{ volumeID, generation uint64 }
+
+// String returns the text that Set parses.
+func (c Cursor) String() string {
+	if c == (Cursor{}) {
+		return ""
+	}
+	return fmt.Sprintf("%016x-%d", c.volumeID, c.generation)
+}
+
+// Set implements pflag.Value.
+func (c *Cursor) Set(text string) error {
+	if _, err := fmt.Sscanf(text+"\n", "%x-%d\n", &c.volumeID, &c.generation); err != nil {
+		return fmt.Errorf("cursor is %q; expected the next_cursor of an earlier run", text)
+	}
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*Cursor) Type() string { return "cursor" }
+
+// CheckOptions selects a page of findings.
+type CheckOptions struct {
+	After Cursor
+	// Limit is from 1 to MaxFindings.
+	Limit int
+	// Verify reads back every copy on an online peer.
+	Verify bool
+}
+
+// Finding is a file and its problems.
+type Finding struct {
+	FileID   string   `json:"file_id"`
+	VolumeID string   `json:"volume_id"`
+	Problems []string `json:"problems"`
+}
+
+// CheckReport has the counts of the whole catalog, and one page of findings.
+type CheckReport struct {
+	FileCount     int64            `json:"file_count"`
+	ProblemCounts map[string]int64 `json:"problem_counts"`
+	Findings      []Finding        `json:"findings"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor"`
+	NameReport
+}
+
+// Problems lists the keys of CheckReport.ProblemCounts, the most severe first.
+var Problems = []string{
+	wire.ProblemLost, wire.ProblemUnreachable, wire.ProblemBadCopy, wire.ProblemBelowFloor, wire.ProblemFewGroups, wire.ProblemOverLimit,
+}
+
+// CheckFiles classifies every file. It fails if a shard has no leader.
+func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckReport, error) {
+	directory, err := s.GetDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}
+	for _, problem := range Problems {
+		report.ProblemCounts[problem] = 0
+	}
+	// One finding beyond the limit shows that there is another page.
+	var findings []*wire.Finding
+	for shard := range directory.Settings.ShardCount {
+		leader := s.getShardLeader(shard)
+		if options.Verify {
+			leader = link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
+		}
+		request := &wire.CheckShardRequest{Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation, Verify: options.Verify}
+		for isLast := false; !isLast; {
+			request.MaxFindings = uint32(options.Limit + 1 - len(findings))
+			page, err := wire.CheckShard.Call(ctx, leader, request)
+			if err != nil {
+				return nil, fmt.Errorf("check shard %d: %w", shard, err)
+			}
+			report.FileCount += page.FileCount
+			for problem, count := range page.ProblemCounts {
+				report.ProblemCounts[problem] += count
+			}
+			findings, request.FirstVolumeId, isLast = append(findings, page.Findings...), page.NextVolumeId, page.NextVolumeId == 0
+		}
+	}
+	if len(findings) > options.Limit {
+		findings = findings[:options.Limit]
+		last := findings[options.Limit-1]
+		report.NextCursor = Cursor{last.VolumeId, last.File.Generation}.String()
+	}
+	for _, finding := range findings {
+		report.Findings = append(report.Findings, Finding{hex.EncodeToString(finding.File.FileId), fmt.Sprintf("%016x", finding.VolumeId), finding.Problems})
+	}
+	return report, nil
+}

@@ -1,0 +1,134 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	namePageSize = 1000
+	// maxListedNames bounds NameReport.FirstDanglingNames.
+	maxListedNames = 1000
+)
+
+// NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,
+// and packs have no names, so a restore can leave both.
+type NameReport struct {
+	// DanglingNames have no file.
+	DanglingNames int64 `json:"dangling_names"`
+	// UnreferencedNames have a file that does not record them, and could be deleted. Recover adds their references.
+	UnreferencedNames  int64    `json:"unreferenced_names"`
+	FirstDanglingNames []string `json:"first_dangling_names,omitempty"`
+}
+
+// nameCheck is one run of CheckNames.
+type nameCheck struct {
+	*Session
+	shardCount   uint32
+	shouldRepair bool
+	report       NameReport
+}
+
+// CheckNames looks up the reference of every object and uploaded part. With shouldRepair, it adds the missing ones.
+func (s *Session) CheckNames(ctx context.Context, shouldRepair bool) (NameReport, error) {
+	directory, err := s.GetDirectory(ctx)
+	if err != nil {
+		return NameReport{}, err
+	}
+	check := &nameCheck{Session: s, shardCount: directory.Settings.ShardCount, shouldRepair: shouldRepair}
+	for shard := range check.shardCount {
+		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_PARTS} {
+			request := &wire.ScanNamesRequest{Shard: shard, Prefix: wire.MakeNameKey(table), Limit: namePageSize}
+			for {
+				page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
+				if err == nil {
+					err = check.checkPage(ctx, shard, page)
+				}
+				if err != nil {
+					return NameReport{}, fmt.Errorf("check the names of shard %d: %w", shard, err)
+				}
+				if !page.IsTruncated {
+					break
+				}
+				request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+			}
+		}
+	}
+	return check.report, nil
+}
+
+func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.ScanNamesResponse) error {
+	requests, nameIndexes := map[uint32]*wire.CheckReferencesRequest{}, map[uint32][]int{}
+	for index, value := range page.Values {
+		object := &wire.ObjectRecord{}
+		if err := proto.Unmarshal(value, object); err != nil {
+			return err
+		}
+		if len(object.FileId) == 0 {
+			continue
+		}
+		fileID, err := crypt.ParseFileID(object.FileId)
+		if err != nil {
+			return err
+		}
+		shard := wire.GetFileShard(fileID, c.shardCount)
+		if requests[shard] == nil {
+			requests[shard] = &wire.CheckReferencesRequest{Shard: shard}
+		}
+		requests[shard].References = append(requests[shard].References, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+		nameIndexes[shard] = append(nameIndexes[shard], index)
+	}
+	for shard, request := range requests {
+		response, err := wire.CheckReferences.Call(ctx, c.getShardLeader(shard), request)
+		if err != nil {
+			return err
+		}
+		for _, missing := range response.Missing {
+			index := nameIndexes[shard][missing.Index]
+			current, err := wire.GetNames.Call(ctx, c.getShardLeader(nameShard), &wire.GetNamesRequest{Shard: nameShard, Keys: page.Keys[index : index+1]})
+			switch {
+			case err != nil:
+			case !bytes.Equal(current.Values[0], page.Values[index]):
+				// A client has changed the name since it was listed.
+			case !missing.HasFile:
+				c.addDanglingName(page.Keys[index])
+			default:
+				err = c.addUnreferencedName(ctx, shard, request.References[missing.Index])
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *nameCheck) addDanglingName(key []byte) {
+	if c.report.DanglingNames++; c.report.DanglingNames > maxListedNames {
+		return
+	}
+	name := strings.Replace(string(key[1:]), "\x00", "/", 1)
+	if key[0] == byte(wire.NameTable_NAME_TABLE_PARTS) {
+		uploadID, _, _ := strings.Cut(string(key[1:len(key)-2]), "\x00")
+		name = "a part of upload " + uploadID
+	}
+	c.report.FirstDanglingNames = append(c.report.FirstDanglingNames, name)
+}
+
+func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, reference *wire.FileReference) error {
+	c.report.UnreferencedNames++
+	if !c.shouldRepair {
+		return nil
+	}
+	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: reference}}
+	_, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command})
+	return err
+}

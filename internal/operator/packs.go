@@ -1,0 +1,120 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// maxListedFiles and maxListedPages bound one peer's listing of a volume, at several times a full volume.
+	maxListedFiles = 1 << 17
+	maxListedPages = 64
+
+	maxVerifyFiles = 256
+	maxVerifyBytes = 4 << 20
+	// minVerifyRate, in bytes per second, sets the timeout of a verification. Gateways detect stalled peers sooner.
+	minVerifyRate = 8 << 10
+)
+
+func makeEntries(claims []claim) []*wire.FileEntry {
+	entries := make([]*wire.FileEntry, len(claims))
+	for index, c := range claims {
+		entries[index] = c.makeEntry()
+	}
+	return entries
+}
+
+// collectEvidence lists a volume on each peer that has it.
+func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *evidence {
+	result := newEvidence()
+	for _, peerID := range r.peersByVolume[volumeID] {
+		if claims, err := r.listClaims(ctx, peerID, volumeID); err == nil {
+			result.addListing(peerID, claims)
+		} else {
+			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
+		}
+	}
+	return result
+}
+
+func (r *recovery) listClaims(ctx context.Context, peerID, volumeID uint64) (claims []claim, err error) {
+	request := &wire.ListFilesRequest{VolumeId: volumeID}
+	for range maxListedPages {
+		page, err := wire.ListFiles.Call(ctx, r.getPeer(peerID), request)
+		if err != nil {
+			return nil, err
+		}
+		if len(claims)+len(page.Files)+len(page.RemovedFiles) > maxListedFiles {
+			break
+		}
+		for index, entry := range slices.Concat(page.Files, page.RemovedFiles) {
+			c := claim{generation: entry.Generation}
+			if c.fileID, err = crypt.ParseFileID(entry.FileId); err == nil && index < len(page.Files) {
+				c.sealedSize = entry.SealedSize
+				_, err = crypt.ComputePlainSize(c.sealedSize)
+			}
+			if err != nil {
+				return nil, err
+			}
+			claims, request.AfterGeneration = append(claims, c), max(request.AfterGeneration, c.generation)
+		}
+		if !page.More {
+			return claims, nil
+		}
+	}
+	return nil, fmt.Errorf("the listing exceeds %d files or %d pages", maxListedFiles, maxListedPages)
+}
+
+// verifyClaims returns, in their order, the candidates that a gateway reads and decrypts in full. The key of a file
+// depends on its ID and size, so this proves both. Of a generation's claims, only the first that passes is returned.
+func (r *recovery) verifyClaims(ctx context.Context, volumeID uint64, listed *evidence, candidates []claim) (verified []claim) {
+	for len(candidates) > 0 && ctx.Err() == nil {
+		// A batch has one list of sources and distinct generations.
+		sourcePeerIDs, count, batchBytes := listed.witnesses[candidates[0]], 1, candidates[0].sealedSize
+		for ; count < min(len(candidates), maxVerifyFiles) && batchBytes < maxVerifyBytes; count++ {
+			next := candidates[count]
+			if next.generation == candidates[count-1].generation || !slices.Equal(listed.witnesses[next], sourcePeerIDs) {
+				break
+			}
+			batchBytes += next.sealedSize
+		}
+		passed := r.readFiles(ctx, &wire.CopyFilesRequest{VolumeId: volumeID, Files: makeEntries(candidates[:count]), SourcePeerIds: sourcePeerIDs}, batchBytes)
+		for _, c := range candidates[:count] {
+			if passed.Contains(c.generation) && (len(verified) == 0 || verified[len(verified)-1].generation != c.generation) {
+				verified = append(verified, c)
+			}
+		}
+		candidates = candidates[count:]
+	}
+	return verified
+}
+
+// readFiles returns the generations that a gateway verified.
+func (r *recovery) readFiles(ctx context.Context, request *wire.CopyFilesRequest, batchBytes int64) seqset.Set {
+	// Starting at another source in each volume spreads the reads over the peers.
+	start := int(request.VolumeId % uint64(len(request.SourcePeerIds)))
+	request.SourcePeerIds = slices.Concat(request.SourcePeerIds[start:], request.SourcePeerIds[:start])
+	timeout := r.timeout + time.Duration(min(batchBytes/minVerifyRate, 1<<24))*time.Second
+	for _, peerID := range request.SourcePeerIds {
+		address, ok := r.view.GetGateway(peerID)
+		if !ok {
+			continue
+		}
+		response, err := wire.CopyFiles.Call(ctx, timeoutCaller{r.pool.Get(address), timeout}, request)
+		if err != nil {
+			r.logger.Warn("gateway did not verify files", "gateway", address, "error", err)
+			continue
+		}
+		if response.Failure != "" {
+			r.logger.Warn("file not verified", "volume", fmt.Sprintf("%016x", request.VolumeId), "error", response.Failure)
+		}
+		return seqset.Set(response.Generations)
+	}
+	return ""
+}

@@ -1,0 +1,159 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// maxPinnedFiles keeps a FinishRestore request within the message size limit.
+const maxPinnedFiles = 400_000
+
+// Backup is an open backup file whose checksum has been verified.
+type Backup struct {
+	Summary BackupSummary
+	// Directory is the cluster's directory at the time of the backup.
+	Directory *wire.Directory
+	file      *os.File
+	content   *io.SectionReader
+	// releasedFileIDs are the files whose references were waiting to be removed.
+	releasedFileIDs [][]byte
+}
+
+// OpenBackup reads and verifies a whole backup file. The caller must call Close.
+func OpenBackup(path string, key crypt.Key) (*Backup, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	backup := &Backup{file: file}
+	if err := backup.verifyContent(key); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return backup, nil
+}
+
+func (b *Backup) verifyContent(key crypt.Key) error {
+	info, err := b.file.Stat()
+	if err != nil {
+		return err
+	}
+	b.content = io.NewSectionReader(b.file, 0, info.Size())
+	var recordBytes int64
+	header, err := readBackup(b.content, key, func(chunk *wire.StateChunk) error {
+		recordBytes += int64(len(chunk.Records))
+		if err := consensus.DecodeRecords(chunk.Records, b.noteRecord); err != nil {
+			return link.Errorf(link.CodeCorrupt, "the backup is damaged: %v", err)
+		}
+		return nil
+	})
+	if err == nil {
+		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
+	}
+	return err
+}
+
+func (b *Backup) noteRecord(key, value []byte) error {
+	if key[0] != byte(wire.NameTable_NAME_TABLE_RELEASED) || len(b.releasedFileIDs) == maxPinnedFiles {
+		return nil
+	}
+	reference := &wire.FileReference{}
+	err := proto.Unmarshal(value, reference)
+	b.releasedFileIDs = append(b.releasedFileIDs, reference.FileId)
+	return err
+}
+
+// Close closes the file.
+func (b *Backup) Close() error { return b.file.Close() }
+
+// MakeDirectory returns the backup's directory in a new epoch, on the given coordinators. editSettings may change only
+// the replica count, because the records depend on the other settings.
+func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(*wire.Settings) error) (*wire.Directory, error) {
+	directory, edited := proto.CloneOf(b.Directory), proto.CloneOf(b.Directory.Settings)
+	if err := editSettings(edited); err != nil {
+		return nil, err
+	}
+	if directory.Settings.ReplicaCount = edited.ReplicaCount; !proto.Equal(directory.Settings, edited) {
+		return nil, fmt.Errorf("only the replica count can differ from the backup's settings {%v}", b.Directory.Settings)
+	}
+	for directory.Epoch == b.Directory.Epoch {
+		fresh, err := wire.NewDirectory(coordinatorAddresses, directory.Settings, nil)
+		if err != nil {
+			return nil, err
+		}
+		directory.Epoch, directory.CoordinatorAddresses, directory.Groups = fresh.Epoch, fresh.CoordinatorAddresses, fresh.Groups
+	}
+	return directory, nil
+}
+
+// Restore creates the directory's cluster on empty coordinators, with the backup's records. With a nil backup the
+// catalog has no files. It returns once every group has a leader. waitTimeout bounds each wait for coordinators.
+func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup *Backup, waitTimeout time.Duration) error {
+	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
+	directory.Version++
+	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli(), HasBackup: backup != nil}
+	if err := catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs)); err != nil {
+		return err
+	}
+	for _, address := range directory.CoordinatorAddresses {
+		if err := s.waitUntil(ctx, waitTimeout, func() error { _, err := s.getCoordinatorStatus(ctx, address); return err }); err != nil {
+			return err
+		}
+		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {
+			return fmt.Errorf("%w; restore needs coordinators with empty data directories, and changed nothing", err)
+		}
+	}
+	if backup != nil {
+		request.PinnedFileIds = backup.releasedFileIDs
+		if _, err := readBackup(backup.content, s.ClusterFile.Key, func(chunk *wire.StateChunk) error { return s.stageChunk(ctx, directory, chunk) }); err != nil {
+			return fmt.Errorf("%w; no replica was created, so restore can be run again", err)
+		}
+	}
+	var calls errgroup.Group
+	for _, address := range directory.CoordinatorAddresses {
+		calls.Go(func() error {
+			if _, err := wire.FinishRestore.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
+				return fmt.Errorf("create the replicas on %s: %w; empty the coordinators' data directories, and run restore again", address, err)
+			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	return s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
+}
+
+// stageChunk sends a chunk to every member of its group.
+func (s *Session) stageChunk(ctx context.Context, directory *wire.Directory, chunk *wire.StateChunk) error {
+	if int(chunk.GroupId) >= len(directory.Groups) {
+		return link.Errorf(link.CodeCorrupt, "the backup has changed since it was verified")
+	}
+	request := &wire.StageRestoreRequest{Epoch: directory.Epoch, Chunk: &wire.StateChunk{GroupId: chunk.GroupId, Sequence: chunk.Sequence, Last: chunk.Last}}
+	var calls errgroup.Group
+	for _, address := range directory.Groups[chunk.GroupId].ListAddresses() {
+		calls.Go(func() error {
+			if _, _, err := wire.StageRestore.CallWithPayload(ctx, s.getServer(address), request, chunk.Records); err != nil {
+				return fmt.Errorf("send group %d to %s: %w", chunk.GroupId, address, err)
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	if err == nil && chunk.Last {
+		s.logger.Info("group sent", "group", chunk.GroupId, "groups", len(directory.Groups))
+	}
+	return err
+}
