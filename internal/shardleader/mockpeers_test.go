@@ -27,7 +27,7 @@ type mockPack struct {
 type mockPeer struct {
 	id, connectionID, inventoryVersion uint64
 	spec                               *wire.PeerSpec
-	isOnline                           bool
+	isOnline, hasExpired               bool
 	lastSeen                           time.Time
 	packs                              map[uint64]*mockPack
 
@@ -92,6 +92,7 @@ func (n *mockNetwork) editPeers(edit func(*mockPeer), peerIDs ...uint64) {
 func (n *mockNetwork) setOnline(isOnline bool, peerIDs ...uint64) {
 	n.editPeers(func(peer *mockPeer) {
 		if peer.isOnline != isOnline {
+			peer.hasExpired = peer.hasExpired || isOnline && time.Since(peer.lastSeen) >= 3*policyDay
 			peer.isOnline, peer.lastSeen = isOnline, time.Now()
 			peer.connectionID++
 		}

@@ -91,14 +91,14 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 	}
 }
 
-// requireCopyLimit counts one content's copies on the disks of online and recently departed peers. Only a holder whose
-// expiry is committed, and which is therefore rejoining, is exempt.
+// requireCopyLimit counts one content's copies on the disks of online and recently departed peers. Only a rejoining holder
+// is exempt: one that was absent for the departure timeout, and whose expiry is committed.
 func (s *simulation) requireCopyLimit(generations []*simulatedFile) {
 	s.t.Helper()
 	counted := s.listPeers(func(peer *mockPeer) bool {
 		return (peer.isOnline || time.Since(peer.lastSeen) < 3*policyDay) && slices.ContainsFunc(generations, func(file *simulatedFile) bool {
 			holder := s.group.shard.GetVolume(file.volumeID).FindPeer(peer.id)
-			return peer.hasFile(file) && (holder == nil || holder.State != catalog.HolderExpired)
+			return peer.hasFile(file) && (!peer.hasExpired || holder == nil || holder.State != catalog.HolderExpired)
 		})
 	})
 	if len(counted) > s.settings.GetCopyLimit() {

@@ -1,0 +1,31 @@
+# Which copies to count
+
+**Problem.** The leader believed inventories, and audited one random copy per second. With mock peers on a fake clock:
+
+- A peer that listed other peers' volumes became their holder, counted as a copy, and took a slot.
+- A peer that returned wrong bytes, "not found" or an error for every read left files with two readable copies after five
+  minutes, with `floor` 3. After "not found", its next inventory restored the copy. After wrong bytes, repair chose the same
+  peer, because a partial holder needs no slot, and its acknowledgement cleared the mark. An error was not recorded at all.
+
+## Options
+
+1. **Read back all volumes of a peer that fails once.** Not built: one rotten sector would cost up to 500 GB of a home uplink.
+2. **Remove the peer's holders.** Not built: a wrong verdict would destroy good copies.
+3. **Sample, then stop counting** (built). One file per second is read from a suspect. A distrusted peer's copies keep their
+   slots and remain sources, so a wrong verdict costs only repair traffic. Unexpected copies in an inventory are sampled before
+   they are recorded. In the three cases above, all 200 files had three readable copies within five minutes.
+
+Timeouts are not failures: background reads yield to foreground reads, so counting them would start repairs on overloaded peers.
+Failures must last four heartbeat intervals, because a suspended peer stays online for three.
+
+## Other faults that the same tests found
+
+| Fault | Before | After |
+| --- | --- | --- |
+| Six expired holders return at the limit. Each decided on the same volume version, so one succeeded per round. | 7 copies after 3 s and 20 verifications | 3 copies, at most 6 verifications |
+| A partial holder refuses writes or its drop, and stays the preferred destination. | 2 copies after a day | 3 copies |
+| The last source leaves during a repair. Cancellation discarded the staged files. | 0 reachable copies | the finished batches are activated |
+| An owed file has no source. It blocked the completion of later files. | 3 copies on 5 online holders | at least 5 |
+
+The startup test's first disk model also charged a seek for the size of an open file, and gave 10.15 s against the bound of 10 s.
+That call reads no disk, so the model now omits it. The peer's startup itself is unchanged, and is linear in its volumes.
