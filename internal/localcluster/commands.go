@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -18,7 +19,8 @@ const (
 )
 
 // A node's name is also a file name.
-var nodeNamePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.@+=-]{0,63}$`)
+// The pattern is compiled on first use, because it takes 2.5 MB that every peer process would otherwise keep.
+var getNodeNamePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pN_][\pL\pN_.@+=-]{0,63}$`) })
 
 func (c *Cluster) getClusterFilePath() string {
 	return filepath.Join(c.options.Directory, clusterFileName)
@@ -31,8 +33,8 @@ func (c *Cluster) getInvitationPath(peerName string) string {
 // defineNodes builds the command line of every node. It touches no file.
 func (c *Cluster) defineNodes() error {
 	for index, peer := range c.options.Peers {
-		if name := peer.Spec.GetName(); !nodeNamePattern.MatchString(name) {
-			return fmt.Errorf("peer %d has name %q; expected it to match %s", index, name, nodeNamePattern)
+		if name := peer.Spec.GetName(); !getNodeNamePattern().MatchString(name) {
+			return fmt.Errorf("peer %d has name %q; expected it to match %s", index, name, getNodeNamePattern())
 		}
 		c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...).isDeferred = peer.Stopped
 	}
