@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -137,8 +138,16 @@ func (m *maintenance) planDrop(volume *catalog.Volume, leaving *catalog.Holder) 
 	}
 }
 
-// planVerification reads back only as many copies as are needed in addition to the verified ones.
+// planVerification reads back only as many copies as are needed in addition to the verified ones, from the
+// holders with the fastest uplinks.
 func (m *maintenance) planVerification(volume *catalog.Volume, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
+	// After a failure the order stays random, so that a holder that declares a fast uplink cannot block the release.
+	if progress.blocker == nil {
+		getUplink := func(holder remainingHolder) int64 {
+			return cmp.Or(holder.peer.Spec.GetUplinkBytesPerSecond(), math.MaxInt64)
+		}
+		slices.SortStableFunc(holders, func(left, right remainingHolder) int { return cmp.Compare(getUplink(right), getUplink(left)) })
+	}
 	jobs, bootIDs := map[uint32]*copyJob{}, map[uint32]uint64{}
 	// A holder that was passed over while groups were lacking may be needed to reach floor.
 	for _, holder := range slices.Concat(holders, holders) {
