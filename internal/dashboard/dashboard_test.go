@@ -206,6 +206,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 	}
 	measure := func(name, path string, prepare func()) {
 		b.Run(name, func(b *testing.B) {
+			c.sendRequest("/dashboard/api/"+path, "Bearer "+c.token)
 			for b.Loop() {
 				prepare()
 				response := c.sendRequest("/dashboard/api/"+path, "Bearer "+c.token)

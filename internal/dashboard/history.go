@@ -42,19 +42,22 @@ type history struct {
 	version uint64
 	cursor  []byte
 	// start and end are policy times in seconds.
-	start, end  int64
-	transitions map[uint64][]transition
+	start, end int64
+	// indexes maps a peer ID to its element of transitions and of presences, which repeats the last transition compactly.
+	indexes     map[uint64]int32
+	transitions [][]transition
+	presences   []presence
 	// charts memoizes the results of chartOnline.
 	charts sync.Map
 }
 
 // loadHistory extends previous with the observations since, or starts again if the coordinators replaced their history.
 func (d *Dashboard) loadHistory(ctx context.Context, previous *history) (*history, error) {
-	h := &history{transitions: map[uint64][]transition{}}
+	h := &history{indexes: map[uint64]int32{}}
 	if previous != nil && previous.end-previous.start < maxHistorySeconds {
 		h = &history{
 			epoch: previous.epoch, version: previous.version, cursor: previous.cursor, start: previous.start, end: previous.end,
-			transitions: maps.Clone(previous.transitions),
+			indexes: maps.Clone(previous.indexes), transitions: slices.Clone(previous.transitions), presences: slices.Clone(previous.presences),
 		}
 	}
 	err := d.tryCoordinators(func(coordinator link.Caller) error {
@@ -64,7 +67,7 @@ func (d *Dashboard) loadHistory(ctx context.Context, previous *history) (*histor
 				return err
 			}
 			if len(h.cursor) > 0 && (page.Epoch != h.epoch || page.HistoryVersion != h.version) {
-				h = &history{transitions: map[uint64][]transition{}}
+				h = &history{indexes: map[uint64]int32{}}
 			} else if err := h.addPage(page); err != nil || !page.HasMore {
 				return err
 			}
@@ -100,15 +103,24 @@ func (h *history) addPage(page *wire.HistoryPage) error {
 
 func (h *history) addTransitions(peerIDs []uint64, second int64, state presence) {
 	for _, peerID := range peerIDs {
-		if list := h.transitions[peerID]; len(list) == 0 || list[len(list)-1].getPresence() != state {
-			h.transitions[peerID] = append(list, transition(second-h.start)<<presenceBits|transition(state))
+		index, isKnown := h.indexes[peerID]
+		if !isKnown {
+			index = int32(len(h.transitions))
+			h.indexes[peerID], h.transitions, h.presences = index, append(h.transitions, nil), append(h.presences, state)
+		} else if h.presences[index] == state {
+			continue
 		}
+		h.transitions[index], h.presences[index] = append(h.transitions[index], transition(second-h.start)<<presenceBits|transition(state)), state
 	}
 }
 
 // integratePeer adds each of a peer's intervals to the integral of its presence, unless that is nil.
 func (h *history) integratePeer(peerID uint64, integrals [presenceOnline + 1]*integral, since int64) {
-	list, end := h.transitions[peerID], h.end
+	peerIndex, isKnown := h.indexes[peerID]
+	if !isKnown {
+		return
+	}
+	list, end := h.transitions[peerIndex], h.end
 	for index := len(list) - 1; index >= 0 && end > since; index-- {
 		start := h.start + int64(list[index]>>presenceBits)
 		if target := integrals[list[index].getPresence()]; target != nil {

@@ -58,9 +58,6 @@ type Capacity struct {
 	DaysLeft *float64 `json:"days_left"`
 }
 
-// maxCountedQuotaBytes bounds what one peer's declaration adds to the capacity, so that the sum cannot overflow.
-const maxCountedQuotaBytes = 1 << 45
-
 func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsage, samples []sample) {
 	o := &s.overview
 	o.IsReplay, o.Target, o.Floor = directory.Clock != nil, directory.Settings.Target, directory.Settings.Floor
@@ -124,10 +121,9 @@ func (s *snapshot) summarizePeers() {
 		class.PeerCount++
 		class.StoredBytes += peer.StoredBytes
 		class.ReadCount += peer.ReadCount
-		quotaBytes := min(max(0, peer.QuotaBytes), maxCountedQuotaBytes)
-		o.Capacity.QuotaBytes += quotaBytes
+		o.Capacity.QuotaBytes += peer.QuotaBytes
 		o.Capacity.StoredBytes += peer.StoredBytes
-		o.Capacity.FreeBytes += max(0, quotaBytes-peer.StoredBytes)
+		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.StoredBytes)
 	}
 	o.ChurnGroupCount = len(churnGroups)
 }

@@ -50,7 +50,7 @@ export function renderTiles(overview, repair) {
     tiles.push(
       createTile(`Repair traffic, last ${span}`, formatBytes(repairBytes), `${formatQuantity(overview.active_transfers, "transfer")} running`),
       createTile(`Copying avoided, last ${span}`, formatBytes(eagerBytes - repairBytes),
-        eagerBytes ? `of ${formatBytes(eagerBytes)} for eager repair` : "No holder has departed"));
+        eagerBytes ? "Estimate, against eager repair" : "No holder has departed"));
   } else {
     tiles.push(["Repair traffic", "Copying avoided"].map((label) => createTile(label, "–", "Not sampled yet")));
   }

@@ -1,0 +1,94 @@
+# Example alerts for one cluster. Every gateway exports the same holdfast_cluster_* series, so the rules never add them up.
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastServerDown
+        expr: up{job=~"holdfast-.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: HoldfastCatalogUnavailable
+        expr: max(holdfast_cluster_status_up) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway reaches every shard's leader. Uploads fail, and the file alerts have no data."
+      - alert: HoldfastFilesUnreachable
+        expr: max(holdfast_cluster_unreachable_files) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files have no reachable copy. The dashboard lists their holders."
+      - alert: HoldfastFilesAtRisk
+        expr: max(holdfast_cluster_files_at_risk) / max(holdfast_cluster_files) > 0.01
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the files are below floor."
+      - alert: HoldfastFilesOverCopyLimit
+        expr: max(holdfast_cluster_over_limit_files) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files have more copies than target plus spare."
+      - alert: HoldfastUploadsNotAccepted
+        expr: max(holdfast_cluster_accepting_uploads) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than three churn groups are online."
+      - alert: HoldfastUploadsRefused
+        expr: sum by (reason) (rate(holdfast_gateway_upload_refusals_total{reason=~"unavailable|catalog|overloaded"}[10m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Uploads are refused with reason {{ $labels.reason }}."
+      - alert: HoldfastReadsFailing
+        expr: sum(rate(holdfast_http_requests_total{operation="read",status=~"5.."}[5m])) / sum(rate(holdfast_http_requests_total{operation="read"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads fail."
+      - alert: HoldfastPeersHalved
+        expr: max(holdfast_cluster_peers_online) < 0.5 * max(holdfast_cluster_peers_online offset 1d)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under half as many peers are online as at this time yesterday."
+      - alert: HoldfastCapacityLow
+        expr: min(holdfast_cluster_capacity_left_seconds) < 30 * 86400
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The peers' free quota lasts {{ $value | humanizeDuration }}."
+      - alert: HoldfastQuotaNearlyFull
+        expr: max(holdfast_cluster_free_bytes) / max(holdfast_cluster_quota_bytes) < 0.1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the peers' quota is free."
+      - alert: HoldfastCacheLeaseMissing
+        expr: holdfast_gateway_leased_shards < holdfast_cluster_shards
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a shard's lease, so its cached reads need a catalog lookup."
+      - alert: HoldfastRaftNoLeader
+        expr: max by (group) (holdfast_raft_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Raft group {{ $labels.group }} has no leader."
+      - alert: HoldfastRaftReplicaRecovering
+        expr: holdfast_raft_recovering == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} may not vote in group {{ $labels.group }}."
+      - alert: HoldfastRaftFrequentElections
+        expr: max by (group) (changes(holdfast_raft_term[30m])) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Raft group {{ $labels.group }} elects leaders repeatedly. Check its disks and network."
