@@ -202,7 +202,7 @@ func (h *History) readParts(reader io.Reader) error {
 func (h *History) readFaults(reader io.Reader) error {
 	decoder := json.NewDecoder(reader)
 	decoder.DisallowUnknownFields()
-	for decoder.More() {
+	for {
 		var row struct {
 			Kind   string   `json:"kind"`
 			Nodes  []string `json:"nodes"`
@@ -210,7 +210,9 @@ func (h *History) readFaults(reader io.Reader) error {
 			Start  float64  `json:"start"`
 			End    float64  `json:"end"`
 		}
-		if err := decoder.Decode(&row); err != nil {
+		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if _, ok := faultEffects[row.Kind]; !ok {
@@ -221,7 +223,6 @@ func (h *History) readFaults(reader io.Reader) error {
 		}
 		h.Faults = append(h.Faults, Fault{Kind: row.Kind, Nodes: row.Nodes, Others: row.Others, Start: Time(row.Start * 1e9), End: Time(row.End * 1e9)})
 	}
-	return nil
 }
 
 // Recorder appends to a new history file. It is safe for concurrent use.

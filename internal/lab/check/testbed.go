@@ -37,7 +37,7 @@ type shape struct {
 var shapes = []shape{
 	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3},
 	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3},
-	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3},
+	{Settings{Target: 3, Spare: 2, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3},
 	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 2, 5},
 	{Settings{Target: 4, Spare: 2, Floor: 2, DepartureTimeout: 4 * time.Second}, 12, 2, 1},
 }
@@ -128,6 +128,7 @@ func (t *testbed) prepareNode(node *localcluster.Node) error {
 		}
 	default:
 		t.coordinators = append(t.coordinators, node.Name)
+		node.Command = append(node.Command, "--log-level=debug")
 	}
 	t.nodes[node.Name] = *node
 	return nil

@@ -100,6 +100,14 @@ func (t *timeline) isCoordinator(node string) bool {
 	return !t.isPeer(node) && !slices.Contains(t.gateways, node)
 }
 
+// mayLookOffline reports whether a fault can make the peer offline for a shard's leader. A partition with peers on both
+// sides can do so to either side. A fault of servers alone cannot.
+func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
+	effects := faultEffects[f.Kind]
+	isSplit := effects&cutsLinks != 0 && slices.ContainsFunc(f.Nodes, t.isPeer) && slices.ContainsFunc(f.Nodes, t.isServer)
+	return effects&anyOutage != 0 && (f.affects(peer) || isSplit)
+}
+
 // wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.
 func (t *timeline) wasImpaired(isSelected func(string) bool, start, end Time) bool {
 	return t.findFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool {
@@ -140,7 +148,7 @@ func (t *timeline) wasDown(node string, start, end Time) bool {
 func (t *timeline) listExpiries(peer string, departureTimeout time.Duration) []interval {
 	var outages, expiries []interval
 	for _, fault := range t.faults {
-		if faultEffects[fault.Kind]&anyOutage == 0 || !fault.affects(peer) {
+		if !t.mayLookOffline(peer, &fault) {
 			continue
 		}
 		if last := len(outages) - 1; last >= 0 && fault.Start <= outages[last].end {

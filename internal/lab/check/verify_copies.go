@@ -175,14 +175,15 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			v.report.Paths["copies beyond the target from uploads during faults"]++
 			continue
 		}
-		start := max(s.notBefore-repairLatency, put.end)
+		start := s.notBefore - repairLatency
+		if start < put.end+2*sampleInterval && v.isQuiet(put.start, put.end) {
+			// The initial copies are in the samples only shortly after the upload.
+			start = put.end + 2*sampleInterval
+		}
 		var reachable []string
 		for _, other := range f.spans {
-			if other != s && other.notBefore <= put.end && other.until >= s.notBefore || other.isCertain(start, s.notBefore) {
-				if other != s && !v.hasFault(other.peer, anyOutage, start-v.recoveryTime, s.from) && !v.hasFault(other.peer, altersDisk, other.notBefore, s.from) &&
-					!v.mayBeExpired(other.peer, start, s.from) {
-					reachable = append(reachable, other.peer)
-				}
+			if other != s && other.isCertain(start, s.notBefore) && v.wasServing(other, start, s.from) {
+				reachable = append(reachable, other.peer)
 			}
 		}
 		rule := RuleFloor
@@ -199,12 +200,18 @@ func (v *verifier) checkFloor(f *fileHistory) {
 	}
 }
 
+// wasServing reports whether no fault can have made a shard's leader discount the copy.
+func (v *verifier) wasServing(s *span, start, end Time) bool {
+	return !v.findFault(anyOutage, start-v.recoveryTime, end, func(f *Fault) bool { return v.mayLookOffline(s.peer, f) }) &&
+		!v.hasFault(s.peer, altersDisk, s.notBefore, end) && !v.mayBeExpired(s.peer, start, end)
+}
+
 // mayBeInitial reports whether a copy can stem from the upload: it appeared then, or once its peer and the servers had
 // recovered from the faults that the upload met.
 func (v *verifier) mayBeInitial(s *span, put interval) bool {
 	end := put.end + v.recoveryTime
 	for _, fault := range v.faults {
-		if fault.Start <= end && (fault.affects(s.peer) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
+		if fault.Start <= end && (v.mayLookOffline(s.peer, &fault) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
 			end = max(end, fault.End+v.recoveryTime)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	maxFileBytes = 1536 << 10
 	// Workers are bound to a gateway, so that a paused one does not stop the traffic of the others.
-	readersPerGateway = 12
+	readersPerGateway = 16
 	writersPerGateway = 12
 	// Contended files are uploaded, deleted and read concurrently. They are replaced regularly, because one write
 	// with an unknown outcome exempts its file from some rules for ever.
@@ -54,6 +54,8 @@ type Workload struct {
 	// files holds everything that was ever used, in order of creation.
 	files     []*file
 	contended []*file
+	// stored files were acknowledged and are never written again.
+	stored []*file
 	// reused files are uploaded again or deleted at random. The rest are written once, so the floor rule applies.
 	reused []*file
 }
@@ -98,11 +100,14 @@ func (w *Workload) createFile() *file {
 	return created
 }
 
-// selectFile prefers the end of the list when isSkewed is set.
+// selectFile prefers the end of the list when isSkewed is set. It returns nil for an empty list.
 func (w *Workload) selectFile(random *rand.Rand, list *[]*file, isSkewed bool) *file {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	count := len(*list)
+	if count == 0 {
+		return nil
+	}
 	if isSkewed {
 		return (*list)[count-int(math.Pow(float64(count), random.Float64()))]
 	}
@@ -133,7 +138,9 @@ func (w *Workload) Run(ctx context.Context) {
 			})
 		}
 	}
-	startWorkers(readersPerGateway, w.options.ReadRate, w.sendRead)
+	// Reads of absent files block while the catalog is down, so reads of stored files have their own workers.
+	startWorkers(readersPerGateway, w.options.ReadRate/8, w.readAnyFile)
+	startWorkers(readersPerGateway, w.options.ReadRate*7/8, w.readStoredFile)
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	for index := 0; sleep(ctx, contendedFileLifetime); index++ {
 		created := w.createFile()
@@ -144,13 +151,24 @@ func (w *Workload) Run(ctx context.Context) {
 	group.Wait()
 }
 
-func (w *Workload) sendRead(random *rand.Rand, gatewayIndex int) int {
-	r := request{method: MethodGet, gatewayIndex: gatewayIndex}
-	if draw := random.IntN(100); draw < 20 {
-		r.file = w.selectFile(random, &w.contended, false)
-	} else {
-		r.file = w.selectFile(random, &w.files, draw < 55)
+func (w *Workload) readAnyFile(random *rand.Rand, gatewayIndex int) int {
+	draw := random.IntN(100)
+	if draw < 50 {
+		return w.sendRead(random, gatewayIndex, w.selectFile(random, &w.contended, false))
 	}
+	return w.sendRead(random, gatewayIndex, w.selectFile(random, &w.files, draw < 75))
+}
+
+func (w *Workload) readStoredFile(random *rand.Rand, gatewayIndex int) int {
+	selected := w.selectFile(random, &w.stored, random.IntN(2) == 0)
+	if selected == nil {
+		return statusNotSent
+	}
+	return w.sendRead(random, gatewayIndex, selected)
+}
+
+func (w *Workload) sendRead(random *rand.Rand, gatewayIndex int, selected *file) int {
+	r := request{method: MethodGet, file: selected, gatewayIndex: gatewayIndex}
 	if draw := random.IntN(100); draw < 10 {
 		r.method = MethodHead
 	} else if draw < 35 {
@@ -162,7 +180,8 @@ func (w *Workload) sendRead(random *rand.Rand, gatewayIndex int) int {
 
 func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 	r := request{method: MethodPut, gatewayIndex: gatewayIndex}
-	switch draw := random.IntN(100); {
+	draw := random.IntN(100)
+	switch {
 	case draw < 12:
 		r.file = w.createFile()
 	case draw < 16:
@@ -182,6 +201,11 @@ func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 		r.method, r.file = MethodDelete, w.selectFile(random, &w.contended, false)
 	}
 	status := w.send(r)
+	if isSuccess(status) && draw < 16 {
+		w.mutex.Lock()
+		w.stored = append(w.stored, r.file)
+		w.mutex.Unlock()
+	}
 	if isSuccess(status) {
 		// A stale answer is most likely right after a write.
 		w.send(request{method: MethodGet, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 					return err
 				}
 			}
+			// The clients and samplers allocate much and keep little.
+			debug.SetGCPercent(400)
 			report, err := check.RunCampaign(command.Context(), options)
 			return errors.Join(err, printReport(command, report), report.Err())
 		},

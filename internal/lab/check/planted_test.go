@@ -1,0 +1,129 @@
+//go:build linux
+
+package check
+
+import (
+	"flag"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+const moduleDirectory = "../../.."
+
+var runsPlantedBugs = flag.Bool("planted-bugs", false, "build holdfast with one bug per rule and require the checker to report it")
+
+// TestShortRun leaves a recovery time that a loaded machine cannot exceed without a recorded stall.
+func TestShortRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster for about 25 s")
+	}
+	options := NewDefaultOptions()
+	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 5, 10*time.Second, 300, 40
+	options.RecoveryTime, options.ConvergenceTimeout = 30*time.Second, 3*time.Minute
+	report := runBuild(t, options)
+	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy} {
+		if report.Checks[rule] == 0 {
+			t.Errorf("rule %s never applied", rule)
+		}
+	}
+	if report.ViolationCount > 0 || len(report.Scenarios) == 0 {
+		t.Errorf("expected faults and no violation; got\n%s", formatReport(t, report))
+	}
+}
+
+func runBuild(t *testing.T, options Options, edits ...SourceEdit) *Report {
+	t.Helper()
+	var err error
+	options.Directory = t.TempDir()
+	if options.Executable, err = BuildExecutable(moduleDirectory, t.TempDir(), edits...); err != nil {
+		t.Fatal(err)
+	}
+	report, err := RunCampaign(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func formatReport(t *testing.T, report *Report) string {
+	var text strings.Builder
+	if err := report.WriteSummary(&text); err != nil {
+		t.Fatal(err)
+	}
+	return text.String()
+}
+
+var plantedBugs = []struct {
+	name, rule string
+	// seed selects the shape.
+	seed     uint64
+	scenario string
+	edits    []SourceEdit
+}{
+	{"TwoGroupsSuffice", RuleAcknowledgement, 1, "kill:all-but-two-groups", []SourceEdit{
+		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
+	}},
+	{"PeerDoesNotSync", RuleAcknowledgement, 5, "power-loss:all-peers", []SourceEdit{
+		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
+	}},
+	{"RangeStartsEarly", RuleExactRead, 5, "kill:peers", []SourceEdit{
+		{"internal/gateway/cache.go", "sliceBytes(offset, length int64) []byte {", "sliceBytes(offset, length int64) []byte {\noffset &^= 1"},
+	}},
+	{"NotFoundWithoutCatalog", RuleNotFound, 5, "kill:all-coordinators", []SourceEdit{
+		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
+	}},
+	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, "kill:peers", []SourceEdit{
+		{"internal/gateway/lease.go", "range answer.FileIds {", "range answer.FileIds[:0] {"},
+	}},
+	{"OnlyFirstHolderIsAsked", RuleReadability, 1, "kill:peers", []SourceEdit{
+		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
+	}},
+	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, "kill:peers", []SourceEdit{
+		{"internal/shardleader/cleanup.go", "l.readManifest(volume.ID, holder.Unremoved,", "l.readManifest(volume.ID, holder.Unremoved.Union(volume.Live),"},
+	}},
+	{"LimitIsTooHigh", RuleCopyLimit, 3, "kill:peers", []SourceEdit{
+		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
+		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+	}},
+	{"RepairAboveFloor", RuleFloor, 1, "kill:peers", []SourceEdit{
+		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
+		{"internal/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
+	}},
+	{"GatewayLossIsDeparture", RuleRepairStorm, 4, "kill:gateway", []SourceEdit{
+		{"internal/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
+			for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
+				if home != nil && home.getObservation() == observationLost && peerID%3 > 0 {
+					return Offline, nil
+				}
+			}`},
+	}},
+	{"InventoryIgnoresLosses", RulePhantomCopy, 1, "empty-disk:peer", []SourceEdit{
+		{"internal/shardleader/inventory.go", "[]byte(expected.Subtract(listed))", "nil"},
+	}},
+	{"DeletedCopiesStay", RuleConvergence, 5, "kill:peers", []SourceEdit{
+		{"internal/shardleader/cleanup.go", "VolumeId: volume.ID, Files: files}", "VolumeId: volume.ID, Files: files[:0]}"},
+	}},
+}
+
+func TestPlantedBugs(t *testing.T) {
+	if !*runsPlantedBugs {
+		t.Skip("run with 'make check-planted-bugs'")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			options := NewDefaultOptions()
+			options.FirstSeed, options.Scenarios, options.UsesLoopDisks = bug.seed, []string{bug.scenario}, strings.HasPrefix(bug.scenario, faultPowerLoss)
+			options.Duration, options.ConvergenceTimeout, options.ReadRate, options.WriteRate = 25*time.Second, 10*time.Second, 500, 100
+			if options.UsesLoopDisks && os.Geteuid() != 0 {
+				t.Skip("loop disks need root")
+			}
+			report := runBuild(t, options, bug.edits...)
+			if t.Log("violations:", report.Violations); report.Violations[bug.rule] == 0 {
+				t.Errorf("expected a violation of %s; got\n%s", bug.rule, formatReport(t, report))
+			}
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const testFile FileKey = 7
+
+// script builds a history of one file, with times in seconds. Peers p0 to p5 are in six groups, and p6 is in p0's.
+type script struct {
+	History
+	// copies maps a peer to the period in which its disk has the file.
+	copies map[string][2]float64
+}
+
+func convertSeconds(seconds float64) Time { return Time(seconds * float64(time.Second)) }
+
+func (s *script) addOperation(method Method, at float64, status int) *Operation {
+	s.Operations = append(s.Operations, Operation{
+		File: testFile, Method: method, Gateway: "g0", Status: status, Start: convertSeconds(at), End: convertSeconds(at + 0.1),
+	})
+	return &s.Operations[len(s.Operations)-1]
+}
+
+func (s *script) addFault(kind string, start, end float64, nodes ...string) {
+	s.Faults = append(s.Faults, Fault{Kind: kind, Nodes: nodes, Start: convertSeconds(start), End: convertSeconds(end)})
+}
+
+func (s *script) setCopies(start, end float64, peers ...string) {
+	for _, peer := range peers {
+		s.copies[peer] = [2]float64{start, end}
+	}
+}
+
+// newScript stores the file on p0, p1 and p2 at 10 s.
+func newScript() *script {
+	s := &script{copies: map[string][2]float64{}, History: History{
+		Settings: &Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 20 * time.Second},
+		Gateways: []string{"g0", "g1"}, Peers: map[string]Peer{},
+	}}
+	for index := range 7 {
+		s.Peers[fmt.Sprint("p", index)] = Peer{TimeZone: fmt.Sprint(index % 3), Network: fmt.Sprint(index % 2)}
+	}
+	s.addOperation(MethodPut, 10, http.StatusCreated)
+	s.setCopies(10, 999, "p0", "p1", "p2")
+	return s
+}
+
+func (s *script) takeSamples() {
+	for peer := range s.Peers {
+		for at := 0.0; at < 100; at += 0.25 {
+			sample := Sample{Peer: peer, Start: convertSeconds(at), End: convertSeconds(at + 0.01), IsFull: true}
+			if period := s.copies[peer]; period[0] < at && at < period[1] {
+				sample.Added = []FileKey{testFile}
+			}
+			s.Samples = append(s.Samples, sample)
+		}
+	}
+}
+
+func TestRules(t *testing.T) {
+	deleteFile := func(s *script, status int) {
+		s.addOperation(MethodDelete, 20, status)
+		s.setCopies(10, 21, "p0", "p1", "p2")
+	}
+	audit := func(s *script, status int, peers ...string) {
+		s.addOperation(MethodGet, 90, status).IsAudit = true
+		s.Listings = []Listing{{File: testFile, Start: convertSeconds(91), End: convertSeconds(92), Peers: peers}}
+	}
+	replaceExpiredHolder := func(s *script, dropTime float64) {
+		s.addFault(faultKill, 20, 60, "p0", "p1")
+		s.setCopies(22, 999, "p3")
+		s.setCopies(45, 999, "p4")
+		s.setCopies(10, dropTime, "p0")
+	}
+	for name, test := range map[string]struct {
+		rule string
+		edit func(*script)
+	}{
+		"NoFault":              {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
+		"TwoGroups":            {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
+		"ThirdCopyIsLate":      {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
+		"ThirdCopyIsUnsynced":  {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
+		"ThirdCopyIsWiped":     {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
+		"WrongBytes":           {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
+		"InternalError":        {RuleExactRead, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
+		"NotFoundAfterPut":     {RuleNotFound, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
+		"NotFoundDuringPut":    {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
+		"UnknownDeleteApplied": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
+		"UnknownDeleteIgnored": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
+		"UnsentDelete":         {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
+		"ReadAfterDelete":      {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
+		"ReadBeforeUpload":     {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
+		"ReadWithoutLease": {"", func(s *script) {
+			deleteFile(s, 204)
+			s.addOperation(MethodGet, 20.2, 200)
+			s.addFault(faultPartition, 15, 25, "g0")
+		}},
+		"OneHolderIsUp": {RuleReadability, func(s *script) {
+			s.addOperation(MethodGet, 20, 503)
+			s.addFault(faultKill, 15, 25, "p0", "p1", "g1", "c0")
+		}},
+		"NoHolderIsUp":         {"", func(s *script) { s.addOperation(MethodGet, 20, 503); s.addFault(faultKill, 15, 18, "p0", "p1", "p2") }},
+		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
+		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
+		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
+		"DepartedCopiesCount":  {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
+		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			test.edit(s)
+			s.takeSamples()
+			report, err := Verify(&s.History, VerifyOptions{RecoveryTime: DefaultRecoveryTime})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if rules := strings.Join(slices.Sorted(maps.Keys(report.Violations)), ","); rules != test.rule {
+				t.Errorf("the violated rules are %q; expected %q: %+v", rules, test.rule, report.Examples)
+			}
+		})
+	}
+}
+
+func TestLoadHistoryMergesRecords(t *testing.T) {
+	directory, s := t.TempDir(), newScript()
+	s.takeSamples()
+	for machine, part := range []History{{Operations: s.Operations, Gateways: s.Gateways}, {Samples: s.Samples, Peers: s.Peers}} {
+		recorder, err := NewRecorder(filepath.Join(directory, fmt.Sprint("machine-", machine)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		recorder.record(func(h *History) { *h = part })
+		if err := recorder.Close(); err != nil {
+			t.Fatal(err)
+		}
+		// A killed recorder leaves a partial last part.
+		recorded, err := os.ReadFile(recorder.file.Name())
+		if err != nil || os.WriteFile(recorder.file.Name(), append(recorded, 100, 1), 0o600) != nil {
+			t.Fatal("cannot append to the history file:", err)
+		}
+	}
+	writeFaults := func(text string) {
+		if err := os.WriteFile(filepath.Join(directory, faultsFileName), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeFaults(`{"kind": "kill", "nodes": ["p0"], "start": 20, "end": 21.5}` + "\r\n")
+	history, err := LoadHistory(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Verify(history, VerifyOptions{Settings: *s.Settings, ClockError: 10 * time.Millisecond})
+	if err != nil || report.Checks[RuleAcknowledgement] != 1 || report.Faults["kill peer"] != 1 || report.Err() != nil {
+		t.Errorf("Verify returned %+v and %v; expected one acknowledgement, one fault and no violation", report, err)
+	}
+	for _, text := range []string{`{"kind": "flood", "start": 1, "end": 2}`, `{"kind": "kill", "start": 2}`, `{"node": "p0"}`, `}`} {
+		writeFaults(text)
+		if _, err := LoadHistory(directory); err == nil {
+			t.Errorf("LoadHistory accepted the fault %s", text)
+		}
+	}
+	if _, err := Verify(&History{Settings: s.Settings}, VerifyOptions{}); err == nil {
+		t.Error("Verify accepted an empty history")
+	}
+}
