@@ -1,7 +1,7 @@
 GO ?= go
 TEST_FLAGS ?=
 
-.PHONY: build demo test lint generate release clean
+.PHONY: build demo test check check-planted-bugs lint generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -12,6 +12,13 @@ demo: build
 # For example: make test TEST_FLAGS='-race -run Range'
 test:
 	$(GO) test -timeout 10m $(TEST_FLAGS) ./...
+
+# At least 10 million requests over 20 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
+check: build
+	bin/holdfast-lab check --seeds 20 --operations 500000 --read-rate 20000 --clock-skew-source . $(CHECK_FLAGS)
+
+check-planted-bugs:
+	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
 
 lint:
 	$(GO) vet ./...
