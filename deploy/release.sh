@@ -3,6 +3,9 @@
 set -eu
 GO=${GO:-go}
 export CGO_ENABLED=0
+# The version comes from Git, even if GOFLAGS turns that off.
+vcs=false
+if [ -e .git ]; then vcs=true; fi
 staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 mkdir "$staging/release"
@@ -10,7 +13,7 @@ mkdir "$staging/release"
 for os in linux windows darwin; do
 	for arch in amd64 arm64; do
 		mkdir "$staging/build"
-		GOOS=$os GOARCH=$arch "$GO" build -trimpath -ldflags='-s -w' -o "$staging/build/" ./cmd/holdfast
+		GOOS=$os GOARCH=$arch "$GO" build -buildvcs=$vcs -trimpath -ldflags='-s -w' -o "$staging/build/" ./cmd/holdfast
 		# The archive has the version that "holdfast version" prints.
 		version=$("$GO" version -m "$staging"/build/holdfast* | awk '$1 == "mod" { print $3 }' | tr -d '()')
 		name=holdfast-$version-$os-$arch

@@ -156,6 +156,39 @@ func TestLeaveDoesNotRelyOnCorruptCopies(t *testing.T) {
 	cluster.requireRedundant(file)
 }
 
+func TestLeaveDuringUploadsAndCoordinatorRestart(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(6), 3
+	})
+	files := []testFile{cluster.upload(makeContent(2 << 20))}
+	directory := cluster.getDataDirectory(cluster.waitForHolders(files[0], "online", 3)[0])
+	cluster.runPeerCommand(directory, "set", "--uplink", "16Mbit/s")
+	cluster.runPeerCommand(directory, "leave", "--no-wait")
+	coordinator, hasRestarted := cluster.listNodes(localcluster.RoleCoordinator)[0], false
+	cluster.waitUntil(func() error {
+		content := makeContent(10_000)
+		if result, err := cluster.client.PutBytes(t.Context(), content); err == nil {
+			files = append(files, testFile{content: content, hash: result.SHA256})
+		}
+		if !hasRestarted && len(files) > 20 {
+			cluster.forNodes(cluster.KillNode, coordinator)
+			cluster.forNodes(cluster.StartNode, coordinator)
+			hasRestarted = true
+		}
+		if status, err := peer.Control(t.Context(), directory, peer.Change{}); !hasRestarted || !errors.Is(err, peer.ErrNotEnrolled) {
+			return fmt.Errorf("after %d uploads, the release is %+v", len(files), status.Release)
+		}
+		return nil
+	})
+	cluster.waitForPeersOnline(5)
+	for _, file := range files {
+		list, err := cluster.client.ListCopies(t.Context(), file.hash)
+		cluster.require(err)
+		file.fileID = list.FileID
+		cluster.requireRedundant(file)
+	}
+}
+
 func TestLeaveWaitsAtCopyLimit(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.Spare = 3, 0 })
 	file := cluster.upload(makeContent(1000))
