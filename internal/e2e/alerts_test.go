@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestAlertsNameExportedMetrics(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
+	c.waitForPeersOnline(3)
+	manifest := c.Manifest()
+	// Some series appear only after a refusal, or after an hour of growth.
+	clock := &wire.Clock{RealMs: time.Now().UnixMilli(), PolicyMs: time.Now().UnixMilli(), Scale: 3600}
+	_, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{Clock: clock})
+	c.require(err)
+	waitForDashboard(c, "repair", func(chart dashboard.RepairChart) bool { return len(chart.RepairBytes) > 0 })
+	c.waitForPeersOnline(3)
+	c.upload(makeContent(1000))
+	c.forNodes(c.KillNode, c.listNodes(localcluster.RolePeer)...)
+	c.waitForPeersOnline(0)
+	if _, err := c.client.PutBytes(t.Context(), makeContent(1000)); err == nil {
+		t.Fatal("an upload without peers was acknowledged")
+	}
+	urls := []string{manifest.Gateways[0]}
+	for _, node := range manifest.Nodes {
+		for _, argument := range node.Command {
+			if address, ok := strings.CutPrefix(argument, "--metrics-address="); ok {
+				urls = append(urls, "http://"+address)
+			}
+		}
+	}
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	c.require(err)
+	names := regexp.MustCompile(`holdfast_\w+[a-z]\b`).FindAllString(string(rules), -1)
+	if len(names) == 0 {
+		t.Fatal("alerts.yml names no metric")
+	}
+	c.waitUntil(func() error {
+		var exported []byte
+		for _, url := range urls {
+			body, err := c.fetchPage(url+"/metrics", manifest.Token)
+			if err != nil {
+				return err
+			}
+			exported = append(exported, body...)
+		}
+		for _, name := range names {
+			if !bytes.Contains(exported, []byte("# TYPE "+name+" ")) {
+				return fmt.Errorf("alerts.yml names %s, which no server exports", name)
+			}
+		}
+		return nil
+	})
+}

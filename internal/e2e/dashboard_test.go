@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/selwyn-commons/holdfast/internal/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// fetchPage returns the body of a URL, or an error that starts with a status other than 200.
+func (c *testCluster) fetchPage(url, token string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
+	c.require(err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%d: %s", response.StatusCode, body)
+	}
+	return body, err
+}
+
+// waitForDashboard waits until the last gateway's answer to path passes check.
+func waitForDashboard[Body any](c *testCluster, path string, check func(Body) bool) {
+	c.t.Helper()
+	manifest := c.Manifest()
+	c.waitUntil(func() error {
+		var body Body
+		data, err := c.fetchPage(manifest.Gateways[len(manifest.Gateways)-1]+"/dashboard/api/"+path, manifest.Token)
+		if err == nil && (json.Unmarshal(data, &body) != nil || !check(body)) {
+			err = fmt.Errorf("%s is %s", path, data)
+		}
+		return err
+	})
+}
+
+func TestDashboardReportsLoadAndRisk(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.PublicRead, options.Peers = 2, true, localcluster.GeneratePeers(4)
+		options.Settings.Target, options.Settings.Spare = 4, 0
+	})
+	if _, err := c.fetchPage(c.Manifest().Gateways[0]+"/dashboard/api/peers", ""); err == nil || !strings.HasPrefix(err.Error(), "401") {
+		t.Fatalf("a request without a token under --public-read returned %v; expected 401", err)
+	}
+	c.waitForPeersOnline(4)
+	file := c.upload(makeContent(10_000))
+	holders := c.waitForHolders(file, "online", 4)
+	// The read goes through the first gateway, and the second one reports it.
+	c.client.Close()
+	c.client = c.connect(c.Manifest().Gateways[0])
+	c.require(c.checkRead(file))
+	var copyBytes int64
+	waitForDashboard(c, "peers?sort=read_count", func(page dashboard.PeerPage) bool {
+		if !page.IsComplete || len(page.Peers) != 4 {
+			return false
+		}
+		copyBytes = page.Peers[0].StoredBytes
+		return copyBytes > 10_000 && copyBytes < 10_100 && page.Peers[0].ReadCount >= 1 && page.Peers[0].ReadBytes == copyBytes*page.Peers[0].ReadCount &&
+			!slices.ContainsFunc(page.Peers, func(peer *dashboard.Peer) bool { return peer.StoredBytes != copyBytes })
+	})
+	waitForDashboard(c, fmt.Sprintf("peers/%016x", c.GetPeerID(holders[0])), func(uptime dashboard.Uptime) bool {
+		return len(uptime.Online) > 0 && slices.Max(uptime.Online) > 0
+	})
+	c.forNodes(c.KillNode, holders[:2]...)
+	waitForDashboard(c, "overview", func(overview dashboard.Overview) bool {
+		return overview.FilesAtRisk == 1 && overview.PeersByState["departed"] == 2 && !overview.AcceptingUploads &&
+			len(overview.VolumesAtRisk) == 1 && overview.VolumesAtRisk[0].ReachableCopies == 2 && len(overview.VolumesAtRisk[0].Holders) == 4
+	})
+	var departedBytes int64
+	for shard := range c.options.Settings.ShardCount {
+		usage, err := wire.GetShardUsage.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ShardUsageRequest{Shard: shard})
+		c.require(err)
+		departedBytes += usage.DepartedBytes
+	}
+	if departedBytes < 2*copyBytes || departedBytes%copyBytes != 0 {
+		t.Errorf("departed bytes are %d after two holders of %d bytes left", departedBytes, copyBytes)
+	}
+}
+
+func startBrowser(t *testing.T) context.Context {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1400, 1200),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopAllocator)
+	ctx, stopBrowser := chromedp.NewContext(ctx)
+	t.Cleanup(stopBrowser)
+	return ctx
+}
+
+// startNamedPeer starts a peer outside the launcher, which accepts only plain names.
+func (c *testCluster) startNamedPeer(name, network string) {
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.require(err)
+	invitation, _ := identity.NewAuthority(clusterFile.Key).NewInvitation(identity.InvitationOptions{GatewayAddresses: c.Client().GetDirectory().GatewayAddresses})
+	directory := c.t.TempDir()
+	invitationPath := filepath.Join(directory, "invitation")
+	c.require(os.WriteFile(invitationPath, []byte(invitation), 0o600))
+	peer := exec.CommandContext(c.t.Context(), executable, "peer", "--data-directory="+filepath.Join(directory, "data"),
+		"--invitation-file="+invitationPath, "--quota=1000000000", "--name="+name, "--isp="+network)
+	c.require(peer.Start())
+	c.t.Cleanup(func() { _ = peer.Wait() }) // The end of the test kills it.
+}
+
+func TestDashboardInBrowser(t *testing.T) {
+	const markupName = `<img src=x onerror=alert(1)>"&amp;`
+	browser := startBrowser(t)
+	c := startCluster(t, func(options *localcluster.Options) { options.Peers = options.Peers[1:] })
+	c.startNamedPeer(markupName, "<i>isp</i>")
+	browser, cancel := context.WithTimeout(browser, 4*waitTimeout)
+	defer cancel()
+	console := chromedp.Console(browser)
+	run := func(actions ...chromedp.Action[chromedp.Void]) {
+		t.Helper()
+		c.require(chromedp.Do(browser, actions...))
+	}
+	waitForScript := func(expression string) {
+		t.Helper()
+		c.waitUntil(func() error {
+			text, err := chromedp.Run(browser, chromedp.Evaluate[string]("("+expression+") ? '' : 'page: ' + document.body.innerText"))
+			if text != "" {
+				err = fmt.Errorf("%s is false; %s", expression, text)
+			}
+			return err
+		})
+	}
+	waitForText := func(id, text string) {
+		t.Helper()
+		waitForScript(fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text))
+	}
+	c.waitForPeersOnline(12)
+	url := c.Manifest().Gateways[0] + "/dashboard"
+	run(chromedp.Navigate(url), chromedp.SendKeys(chromedp.CSS("#token"), "wrong\r"))
+	waitForText("login-error", "invalid")
+	run(chromedp.Navigate(url), chromedp.SendKeys(chromedp.CSS("#token"), c.Manifest().Token+"\r"))
+	waitForText("copies", "No files are stored yet")
+	waitForText("page", "1–10 of 12")
+	c.upload(makeContent(1000))
+	run(chromedp.Click(chromedp.CSS("#next")))
+	waitForText("page", "11–12 of 12")
+	run(chromedp.SendKeys(chromedp.CSS("#search"), "<IMG"))
+	waitForText("page", "1–1 of 1")
+	waitForText("peers", markupName)
+	waitForText("peers", "<i>isp</i>")
+	waitForText("uptime", markupName)
+	waitForText("health", "Healthy")
+	waitForScript(`["#online path", "#copies rect.accent", "#load rect.accent", "#uptime rect.online"].every((selector) => document.querySelector(selector))`)
+	waitForScript(`!document.querySelector("main img, main i")`)
+	waitForScript(fmt.Sprintf(`location.href === %q && !document.cookie && localStorage.length + sessionStorage.length === 0`, url+"/"))
+
+	c.forNodes(c.KillNode, c.listNodes(localcluster.RoleCoordinator)...)
+	waitForText("health", "not available")
+	waitForText("copies", "no coordinator")
+	const endMarker = "end of test"
+	waitForScript(fmt.Sprintf("!console.log(%q)", endMarker))
+	for message, err := range console {
+		c.require(err)
+		if message.Text == endMarker {
+			break
+		}
+		// Responses 401 and 503 are expected; exceptions and violations of the content security policy are not.
+		if message.IsException() || message.Source == "security" {
+			t.Errorf("browser console: %s", message)
+		}
+	}
+}
