@@ -1,0 +1,45 @@
+# Where the dashboard aggregates
+
+## Problem
+
+Eight weeks of history for 30,000 peers is about 6.7 million changes, stored by time in the root group. The charts need it by
+group and by peer. Coordinators also admit uploads, under the same roster lock that a report would take.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Scan the history on a coordinator for each request | Not built. One heat map would decode all 54 MB of peer IDs. |
+| Keep hourly cells on every coordinator | Not built. 30,000 peers × 1,344 hours × 2 bytes is 81 MB that is paid without a viewer. |
+| Copy pages to the gateway and keep 4-byte transitions per peer | Chosen. It measured 44 and 53 MB in two runs, with the peer table; the history is freed when nobody looks. Coordinators copy 1 MiB pages without decoding, and lock the roster for 256 rows at a time. |
+
+Repair counters over time could have been replicated in the root group. They are sampled by each gateway instead, which keeps
+monitoring out of the replicated state. The cost is that a new gateway has no repair chart yet.
+
+## Measurements
+
+The machine was shared, with a load average near 100 on 32 vCPUs, so only alternating runs compare.
+
+The first load did a map read and a map write per change, and read the peer's last transition to drop repeats. One map read to a
+dense index, with the last presence in a compact array, gave these times for `BenchmarkLargeCluster/FirstView`:
+
+| Version | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Map of slices | 2.92 s | 2.36 s | 3.01 s |
+| Dense index | 1.24 s | 1.03 s | 1.31 s |
+
+The two parts of that change were not timed separately. Pages are still fetched and decoded in turn; overlapping them was not tried.
+
+Ten polling clients left the median upload unchanged, but raised the 99th percentile in all six pairs of runs, by 3 to 14 ms.
+All processes shared 6 cores with other jobs, so the runs do not tell CPU contention from waiting for locks.
+
+## Copying avoided
+
+Counting every departed byte would overstate the saving, since a file with spare copies needs no replacement. The meter skips
+files that keep `target` reachable copies. It remains an estimate: a real eager policy would have moved copies to other peers,
+whose departures differ.
+
+## The token
+
+A cookie would be sent with requests that uploaded content causes, and session storage is open to any script of the origin. Both
+would rely on every download being sandboxed. A module variable does not, at the cost of signing in after a reload.
