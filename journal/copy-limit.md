@@ -36,3 +36,11 @@ nearly none of its slots were reused. Expiry is instead committed per holder, at
 coordinator that was down may have missed a short visit of the peer, so it asks the gateways for the last sighting first.
 
 These choices were made by reasoning, not by measurement.
+
+## Wrong guess: a version check for every drop
+
+A drop was first valid only for the version of the volume on which it was decided. The independent checker found a file with 8
+copies against a limit of 5 for 21 s after expired holders returned: each delete in the volume rejected the drop, wasted the
+verification, and doubled the retry delay. A holder with a pending removal was not even considered. Rejoining now takes each
+step from the current volume, verifies once for all returning holders, and needs no version for an expired holder, on which no
+upload can rely.

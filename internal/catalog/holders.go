@@ -51,7 +51,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
 		holder.State = HolderActive
 	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
-		isAllowed = holder.HasCopies() && volume.Version == command.ExpectedVersion && isRedundant(volume, &holder)
+		// An upload may have come to rely on an active holder since the decision. None relies on an expired one.
+		isCurrent := holder.State == HolderExpired || volume.Version == command.ExpectedVersion
+		isAllowed = holder.HasCopies() && isCurrent && isRedundant(volume, &holder)
 		holder.Dropping, holder.Owed = true, ""
 	case catalogpb.ChangeHolder_CHANGE_FINISH_DROP:
 		isAllowed, isRemoved = holder.Dropping, true

@@ -11,10 +11,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/roster"
-	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -31,6 +27,7 @@ func (m *maintenance) findCleanup(state *volumeState) func(context.Context) erro
 	isTransferring := state.work != nil && state.work.transfer.isRunning()
 	hasTooManyHolders := len(volume.Holders)-volume.CountSlots() > maxExpiredHolders
 	var orders, decisions []cleanupStep
+	var rejoining []uint32
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		var step func(context.Context, *catalog.Volume, *catalog.Holder) error
@@ -45,22 +42,26 @@ func (m *maintenance) findCleanup(state *volumeState) func(context.Context) erro
 			}
 		case holder.Dropping:
 			step = m.finishDrop
+		case holder.State == catalog.HolderExpired && peer.isInventoried && !isTransferring && !isEmptyHolder(state, holder):
+			if rejoining = append(rejoining, holder.Placement); !holder.Unremoved.IsEmpty() {
+				step = m.removeDeadFiles
+			}
 		case !holder.Unremoved.IsEmpty():
 			step = m.removeDeadFiles
 		case !peer.isInventoried || isTransferring:
 		case isEmptyHolder(state, holder):
 			decisions = append(decisions, cleanupStep{m.dropEmptyHolder, holder})
-		case holder.State == catalog.HolderExpired:
-			decisions = append(decisions, cleanupStep{m.rejoinHolder, holder})
 		}
 		if step != nil {
 			orders = append(orders, cleanupStep{step, holder})
 		}
 	}
-	if len(orders)+len(decisions) == 0 {
+	if len(orders)+len(decisions)+len(rejoining) == 0 {
 		return nil
 	}
-	return func(ctx context.Context) error { return m.runCleanup(ctx, volume, orders, decisions) }
+	return func(ctx context.Context) error {
+		return errors.Join(m.runCleanup(ctx, volume, orders, decisions), m.rejoinHolders(ctx, volume.ID, rejoining))
+	}
 }
 
 // cleanupStep is what one holder needs.
@@ -156,75 +157,4 @@ func (l *Leader) dropEmptyHolder(ctx context.Context, volume *catalog.Volume, ho
 		return err
 	}
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
-}
-
-// rejoinHolder gives a returning holder a slot again. Without one, it drops the holder's copies if that is safe, and
-// otherwise leaves them over the limit.
-func (l *Leader) rejoinHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	err := l.freeSlot(ctx, volume)
-	if err == nil {
-		return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_READMIT)
-	}
-	if link.GetCode(err) != link.CodeFull {
-		return err
-	}
-	copies := volume.ListCopies(holder)
-	if !l.isSpreadElsewhere(volume, copies) {
-		return fmt.Errorf("the other holders of volume %016x span fewer than %d churn groups", volume.ID, wire.AcknowledgementGroups)
-	}
-	if err := l.verifyElsewhere(ctx, volume, holder, copies.Union(holder.Corrupt)); err != nil {
-		return err
-	}
-	// The holders that were verified must not have left meanwhile, or this would be the only reachable copy.
-	if !copies.Subtract(l.listOnlineCopies(volume)).IsEmpty() {
-		return fmt.Errorf("the verified holders of volume %016x went offline", volume.ID)
-	}
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
-}
-
-// listOnlineCopies returns the files that an online, active holder has.
-func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
-	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() {
-			copies = copies.Union(volume.ListCopies(&holder))
-		}
-	}
-	return copies
-}
-
-// isSpreadElsewhere reports whether each of the files is on active, unexpired holders in three churn groups.
-func (l *Leader) isSpreadElsewhere(volume *catalog.Volume, files seqset.Set) bool {
-	copiesByGroup := map[int32]seqset.Set{}
-	l.Roster.Read(func(table *roster.Table) {
-		for _, holder := range volume.Holders {
-			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && !peer.Distrusted && peer.State != policy.StateExpired {
-				group := table.Population.GetFactors(peer.Index).Group
-				copiesByGroup[group] = copiesByGroup[group].Union(volume.ListCopies(&holder))
-			}
-		}
-	})
-	groups := coverage{live: volume.Live}
-	for _, copies := range copiesByGroup {
-		groups.add(copies)
-	}
-	return groups.listBelow(wire.AcknowledgementGroups).Intersect(files).IsEmpty()
-}
-
-// verifyElsewhere reads and verifies files on the online, active holders other than the given one.
-func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, excluded *catalog.Holder, files seqset.Set) error {
-	if files.IsEmpty() {
-		return nil
-	}
-	job := &copyJob{volumeID: volume.ID, files: files}
-	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() && holder.PeerID != excluded.PeerID {
-			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
-		}
-	}
-	if !files.Subtract(l.listOnlineCopies(volume)).IsEmpty() || len(job.sourcePeerIDs) == 0 {
-		return fmt.Errorf("peer %016x has the only reachable copy of a file of volume %016x", excluded.PeerID, volume.ID)
-	}
-	err := l.runCopyJob(ctx, job)
-	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
-	return err
 }

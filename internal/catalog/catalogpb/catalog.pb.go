@@ -1102,7 +1102,7 @@ type ChangeHolder struct {
 	VolumeId  uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	Change    ChangeHolder_Change    `protobuf:"varint,3,opt,name=change,proto3,enum=holdfast.catalog.ChangeHolder_Change" json:"change,omitempty"`
-	// Required by CHANGE_BEGIN_DROP: the version of the volume on which the decision was made.
+	// Required by CHANGE_BEGIN_DROP of an active holder: the version of the volume on which the decision was made.
 	ExpectedVersion uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -1,0 +1,112 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// maxRejoinSteps bounds one attempt to reconcile a holder of a volume that keeps changing.
+const maxRejoinSteps = 8
+
+// rejoinHolders reconciles a volume's returning holders. They share one verification of the other holders' copies.
+func (l *Leader) rejoinHolders(ctx context.Context, volumeID uint64, placements []uint32) (err error) {
+	var verified seqset.Set
+	for _, placement := range placements {
+		err = errors.Join(err, l.rejoinHolder(ctx, volumeID, placement, &verified))
+	}
+	return err
+}
+
+// rejoinHolder gives a returning holder a slot again. Without one, it drops the holder's copies if that is safe, and
+// otherwise leaves them over the limit. Each step starts from the current volume, so that uploads and deletes during
+// a long verification do not waste it. verified is the files that were read back from the other holders.
+func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement uint32, verified *seqset.Set) error {
+	for range maxRejoinSteps {
+		err := l.freeSlot(ctx, l.Shard.GetVolume(volumeID))
+		hasSlot, volume := err == nil, l.Shard.GetVolume(volumeID)
+		if !hasSlot && link.GetCode(err) != link.CodeFull {
+			return err
+		}
+		holder := volume.FindPlacement(placement)
+		if holder == nil || holder.Dropping || holder.State != catalog.HolderExpired {
+			return nil
+		}
+		copies := volume.ListCopies(holder)
+		switch unverified := copies.Union(holder.Corrupt).Subtract(*verified); {
+		case hasSlot && !holder.Unremoved.IsEmpty():
+			err = l.removeDeadFiles(ctx, volume, holder)
+		case hasSlot:
+			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_READMIT)
+		case !l.isSpreadElsewhere(volume, copies):
+			return fmt.Errorf("the other holders of volume %016x span fewer than %d churn groups", volumeID, wire.AcknowledgementGroups)
+		case !unverified.IsEmpty():
+			if err = l.verifyElsewhere(ctx, volume, holder, unverified); err == nil {
+				*verified = verified.Union(unverified)
+			}
+		case !copies.Subtract(l.listOnlineCopies(volume)).IsEmpty():
+			return fmt.Errorf("the verified holders of volume %016x went offline", volumeID)
+		default:
+			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+		}
+		if err != nil && link.GetCode(err) != link.CodeConflict {
+			return err
+		}
+	}
+	return fmt.Errorf("volume %016x kept changing while placement %d rejoined", volumeID, placement)
+}
+
+// listOnlineCopies returns the files that an online, active holder has.
+func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
+	for _, holder := range volume.Holders {
+		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() {
+			copies = copies.Union(volume.ListCopies(&holder))
+		}
+	}
+	return copies
+}
+
+// isSpreadElsewhere reports whether each of the files is on active, unexpired holders in three churn groups.
+func (l *Leader) isSpreadElsewhere(volume *catalog.Volume, files seqset.Set) bool {
+	copiesByGroup := map[int32]seqset.Set{}
+	l.Roster.Read(func(table *roster.Table) {
+		for _, holder := range volume.Holders {
+			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && !peer.Distrusted && peer.State != policy.StateExpired {
+				group := table.Population.GetFactors(peer.Index).Group
+				copiesByGroup[group] = copiesByGroup[group].Union(volume.ListCopies(&holder))
+			}
+		}
+	})
+	groups := coverage{live: volume.Live}
+	for _, copies := range copiesByGroup {
+		groups.add(copies)
+	}
+	return groups.listBelow(wire.AcknowledgementGroups).Intersect(files).IsEmpty()
+}
+
+// verifyElsewhere reads and verifies files on the online, active holders other than the given one.
+func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, excluded *catalog.Holder, files seqset.Set) error {
+	if files.IsEmpty() {
+		return nil
+	}
+	job := &copyJob{volumeID: volume.ID, files: files}
+	for _, holder := range volume.Holders {
+		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() && holder.PeerID != excluded.PeerID {
+			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
+		}
+	}
+	if !files.Subtract(l.listOnlineCopies(volume)).IsEmpty() || len(job.sourcePeerIDs) == 0 {
+		return fmt.Errorf("peer %016x has the only reachable copy of a file of volume %016x", excluded.PeerID, volume.ID)
+	}
+	err := l.runCopyJob(ctx, job)
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
+	return err
+}
