@@ -32,7 +32,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	}
 	for _, entry := range command.Files {
 		if volume.Unknown.Contains(entry.Generation) {
-			t.recoverFile(volume, entry, outcome)
+			t.recoverFile(volume, entry, command.Copies, outcome)
 		}
 	}
 	recovered := volume.Live.Subtract(live)
@@ -56,16 +56,17 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 	}
 }
 
-func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, outcome *wire.RecoverVolumeResponse) {
+func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, copies []*wire.PeerCopies, outcome *wire.RecoverVolumeResponse) {
 	file := t.readFile(entry.FileId)
 	isSameVolume := file.VolumeId == volume.ID
 	switch {
 	case file.DeletedEpoch == t.meta.Epoch,
-		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation:
+		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
+			countHolders(volume, file.Generation) >= wire.MinWitnesses:
 		// A client deleted the content after the restore, or a later generation replaced this one.
 		t.recordGeneration(volume, entry)
 		return
-	case isSameVolume && t.deleteInheritedFile(volume, entry):
+	case isSameVolume && countWitnesses(copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry):
 		// Only deleted content gets a later generation.
 	case HasGeneration(file):
 		outcome.DuplicateCount++
@@ -80,6 +81,28 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, ou
 		SealedSize: entry.SealedSize, HasHashReference: true,
 	})
 	outcome.RecoveredCount++
+}
+
+func countHolders(volume *Volume, generation uint64) (count int) {
+	// A generation from the running command has no holders on record yet.
+	if !volume.Inherited.Contains(generation) {
+		return 0
+	}
+	for index := range volume.Holders {
+		if volume.Holders[index].HasFile(generation) {
+			count++
+		}
+	}
+	return count
+}
+
+func countWitnesses(copies []*wire.PeerCopies, generation uint64) (count int) {
+	for _, peer := range copies {
+		if seqset.Set(peer.Generations).Contains(generation) {
+			count++
+		}
+	}
+	return count
 }
 
 // deleteInheritedFile deletes a file, with its references, if its generation is inherited and at most the tombstone's.

@@ -17,7 +17,7 @@ import (
 func newCoordinatorsCommand() *cobra.Command {
 	list := newOperatorCommand(&cobra.Command{Use: "list", Short: "List the coordinators and their replicas"},
 		func(ctx context.Context, run *operatorRun) error {
-			directory, err := run.GetDirectory(ctx)
+			directory, err := run.GetNewestDirectory(ctx)
 			if err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ func printCoordinators(ctx context.Context, run *operatorRun, directory *wire.Di
 			if replica.GetIsLeader() {
 				row.LeaderCount++
 			}
-			if slices.Contains(members.ListAddresses(), address) && !replica.GetIsCurrent() {
+			if slices.Contains(members.ListAddresses(), address) && (!replica.GetIsCurrent() || replica.Epoch != directory.Epoch) {
 				row.State = "catching_up"
 			}
 		}

@@ -153,7 +153,7 @@ func writeBaseKeys(set func(key, value []byte) error, hardState *raftpb.HardStat
 	return nil
 }
 
-func writeSeed(db *pebble.DB, membership *consensuspb.Membership, seed func(*pebble.Batch) error) error {
+func writeSeed(db *pebble.DB, entry entryID, membership *consensuspb.Membership, seed func(*pebble.Batch) error) error {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
 	if seed != nil {
@@ -161,8 +161,8 @@ func writeSeed(db *pebble.DB, membership *consensuspb.Membership, seed func(*peb
 			return err
 		}
 	}
-	hardState := &raftpb.HardState{Term: new(seedEntry.term), Commit: new(seedEntry.index)}
-	state := &consensuspb.AppliedState{Entry: seedEntry.encode(), Membership: membership}
+	hardState := &raftpb.HardState{Term: new(entry.term), Commit: new(entry.index)}
+	state := &consensuspb.AppliedState{Entry: entry.encode(), Membership: membership}
 	if err := writeBaseKeys(func(key, value []byte) error { return batch.Set(key, value, nil) }, hardState, state); err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@
 // Invariants:
 //   - A proposal's result is delivered only after a quorum has synced the command and the state machine has published it.
 //   - No disk is trusted at start. A replica surveys the other members before it votes or acknowledges (see survey.go).
-//   - Only Bootstrap and BootstrapFromImport create a group. Every other replica starts empty and is filled by a snapshot.
+//   - Only Bootstrap and Restore create a group. Every other replica starts empty and is filled by a snapshot.
 //
 // Each replica has three goroutines: the Raft loop, which owns all Raft state, a log writer and an applier.
 // Exported methods are safe for concurrent use.
@@ -154,7 +154,7 @@ func (h *Host) openGroups() error {
 // Bootstrap creates this host's replica of a new group. Every member must be given the same arguments, and seed must
 // write the same keys on each. If the replica exists, Bootstrap does not call seed and returns once the replica has state.
 func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*pebble.Batch) error) error {
-	group, err := h.seedGroup(groupID, voters, learners, nil, seed)
+	group, err := h.seedGroup(groupID, seedEntry, voters, learners, nil, seed)
 	if err != nil {
 		return err
 	}
@@ -167,8 +167,10 @@ func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*p
 }
 
 // seedGroup returns the group's replica. If there is none, it creates one from ingest, which may be nil, and then seed.
-func (h *Host) seedGroup(groupID uint32, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error) (*Group, error) {
-	membership := &consensuspb.Membership{Index: seedEntry.index, Voters: voters, Learners: learners}
+func (h *Host) seedGroup(
+	groupID uint32, entry entryID, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error,
+) (*Group, error) {
+	membership := &consensuspb.Membership{Index: entry.index, Voters: voters, Learners: learners}
 	if err := validateMembership(membership); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "group %d: %v", groupID, err)
 	}
@@ -184,7 +186,7 @@ func (h *Host) seedGroup(groupID uint32, voters, learners []string, ingest func(
 				return err
 			}
 		}
-		return writeSeed(db, membership, seed)
+		return writeSeed(db, entry, membership, seed)
 	})
 }
 

@@ -3,13 +3,14 @@ package consensus
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
 
-// stagedImport is exported state that waits, as sorted tables, for BootstrapFromImport.
+// stagedImport is exported state that waits, as sorted tables, for Restore.
 type stagedImport struct {
 	stagedSnapshot
 	isComplete bool
@@ -68,15 +69,44 @@ func (h *Host) discardImport(groupID uint32) error {
 	return staged.filesystem.RemoveAll(staged.directory)
 }
 
-// BootstrapFromImport is Bootstrap with the imported keys as the state that seed reads and changes.
-func (h *Host) BootstrapFromImport(groupID uint32, importID uint64, voters, learners []string, seed func(*pebble.Batch) error) error {
+// restoreIndexesPerTerm lets a group commit a million entries a second and still stay behind a later restore.
+const restoreIndexesPerTerm = 1000
+
+func makeRestoreSeed(timeMs uint64) entryID {
+	return entryID{term: timeMs, index: timeMs * restoreIndexesPerTerm}
+}
+
+// isSeed reports whether a log that ends at entry is empty, or as Bootstrap or Restore left it.
+func isSeed(entry entryID) bool {
+	return entry.index <= seedEntry.index || entry.term > seedEntry.term && entry == makeRestoreSeed(entry.term)
+}
+
+// RestoreOptions describe a group that replaces a lost one. Every member must be given the same.
+type RestoreOptions struct {
+	Voters, Learners []string
+	// Time must be later than any restore of the lost group.
+	Time time.Time
+	// ImportID names the complete import that Seed reads and changes. Zero starts without keys.
+	ImportID uint64
+	Seed     func(*pebble.Batch) error
+}
+
+// Restore creates this host's replica of a restored group, unless the group's leader already has.
+//
+// The group's first term and index grow with options.Time faster than a running group's. So a disk of the lost group
+// is an ordinary old disk: it wins no election, and a snapshot replaces it.
+func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
 	h.importMutex.Lock()
 	defer h.importMutex.Unlock()
-	staged := h.imports[groupID]
-	if staged == nil || !staged.isComplete || staged.transferID != importID {
-		return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, importID, groupID)
+	var ingest func(*pebble.DB) error
+	if options.ImportID != 0 {
+		staged := h.imports[groupID]
+		if staged == nil || !staged.isComplete || staged.transferID != options.ImportID {
+			return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, options.ImportID, groupID)
+		}
+		ingest = func(db *pebble.DB) error { return db.Ingest(context.Background(), staged.paths) }
 	}
-	ingest := func(db *pebble.DB) error { return db.Ingest(context.Background(), staged.paths) }
-	_, err := h.seedGroup(groupID, voters, learners, ingest, seed)
+	entry := makeRestoreSeed(uint64(options.Time.UnixMilli()))
+	_, err := h.seedGroup(groupID, entry, options.Voters, options.Learners, ingest, options.Seed)
 	return errors.Join(err, h.discardImport(groupID))
 }

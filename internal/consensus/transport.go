@@ -180,7 +180,7 @@ func (h *Host) handleDeliver(_ context.Context, request *consensuspb.DeliverRequ
 func (h *Host) createEmptyReplica(inbound inboundMessage) {
 	groupID, messageType := inbound.envelope.GroupId, inbound.message.GetType()
 	hasHadLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat ||
-		messageType == raftpb.MsgPreVote && inbound.message.GetIndex() > seedEntry.index
+		messageType == raftpb.MsgPreVote && !isSeed(entryID{inbound.message.GetLogTerm(), inbound.message.GetIndex()})
 	if !hasHadLeader || inbound.envelope.MembershipIndex <= h.getTombstone(groupID).GetIndex() || h.isCreating.Swap(true) {
 		return
 	}

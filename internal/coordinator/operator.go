@@ -83,14 +83,14 @@ func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRes
 			continue
 		}
 		groupID := uint32(index)
-		seed := func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) }
-		var err error
-		if request.HasBackup {
-			err = c.host.BootstrapFromImport(groupID, uint64(directory.Epoch), members.Voters, members.Learners, seed)
-		} else {
-			err = c.host.Bootstrap(groupID, members.Voters, members.Learners, seed)
+		options := consensus.RestoreOptions{
+			Voters: members.Voters, Learners: members.Learners, Time: restoreTime,
+			Seed: func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) },
 		}
-		if err != nil {
+		if request.HasBackup {
+			options.ImportID = uint64(directory.Epoch)
+		}
+		if err := c.host.Restore(groupID, options); err != nil {
 			return nil, err
 		}
 	}

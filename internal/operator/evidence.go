@@ -10,9 +10,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// minTombstones is the number of peers whose tombstones delete a file, so that no single peer can.
-const minTombstones = 2
-
 // claim is a peer's statement that a generation of a volume is, or was, a file.
 type claim struct {
 	generation uint64
@@ -81,13 +78,13 @@ func (e *evidence) decide(unknown, inherited seqset.Set, minCopies int) (result 
 		isUnknown, witnessCount := unknown.Contains(c.generation), len(e.witnesses[c])
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
-		case e.countTombstones(c) >= minTombstones:
+		case e.countTombstones(c) >= wire.MinWitnesses:
 			// One peer must not attach a deleted file to the generation of another.
 			tombstone := claim{generation: c.generation, fileID: c.fileID}
 			if c != tombstone {
 				witnessCount += len(e.witnesses[tombstone])
 			}
-			if witnessCount >= minTombstones || !isUnknown {
+			if witnessCount >= wire.MinWitnesses || !isUnknown {
 				result.removed = append(result.removed, c)
 			}
 		case !isUnknown || c.sealedSize == 0:

@@ -50,6 +50,13 @@ func (s *Session) getCoordinatorStatus(ctx context.Context, address string) (*wi
 	return status, nil
 }
 
+func (s *Session) waitForCoordinator(ctx context.Context, address string, timeout time.Duration) error {
+	return s.waitUntil(ctx, timeout, func() error {
+		_, err := s.getCoordinatorStatus(ctx, address)
+		return err
+	})
+}
+
 // GetCoordinatorStatuses asks the directory's coordinators, those that are being removed included.
 func (s *Session) GetCoordinatorStatuses(ctx context.Context, directory *wire.Directory) Statuses {
 	statuses := Statuses{}
@@ -121,7 +128,7 @@ func (s *Session) checkChange(ctx context.Context, current *wire.Directory, adde
 		return link.Errorf(link.CodeConflict, "%v; use holdfast coordinators replace", err)
 	}
 	if added != "" {
-		if _, err := s.getCoordinatorStatus(ctx, added); err != nil {
+		if err := s.waitForCoordinator(ctx, added, electionTimeout); err != nil {
 			return fmt.Errorf("%w; start it first", err)
 		}
 		// The dry run fails if the coordinator advertises another address, or has the data of another epoch.

@@ -34,6 +34,9 @@ func makeEntries(claims []claim) []*wire.FileEntry {
 func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *evidence {
 	result := newEvidence()
 	for _, peerID := range r.peersByVolume[volumeID] {
+		if r.hasPeerFailed(peerID) {
+			continue
+		}
 		if claims, err := r.listClaims(ctx, peerID, volumeID); err == nil {
 			result.addListing(peerID, claims)
 		} else {

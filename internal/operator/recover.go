@@ -130,6 +130,13 @@ func (r *recovery) getPeer(peerID uint64) link.Caller {
 	return timeoutCaller{r.view.Route(peerID), r.timeout}
 }
 
+// hasPeerFailed lets a run skip a peer after its first failure, which would otherwise cost a timeout for each volume.
+func (r *recovery) hasPeerFailed(peerID uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failedPeerIDs[peerID]
+}
+
 func (r *recovery) recordPeerFailure(peerID uint64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

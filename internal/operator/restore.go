@@ -108,7 +108,7 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 		return err
 	}
 	for _, address := range directory.CoordinatorAddresses {
-		if err := s.waitUntil(ctx, waitTimeout, func() error { _, err := s.getCoordinatorStatus(ctx, address); return err }); err != nil {
+		if err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
 			return err
 		}
 		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {

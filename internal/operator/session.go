@@ -88,6 +88,19 @@ func (s *Session) GetCurrentDirectory(ctx context.Context) (*wire.Directory, err
 	return s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{})
 }
 
+// GetNewestDirectory returns the current directory or, if the root group has no leader, the newest that is known.
+func (s *Session) GetNewestDirectory(ctx context.Context) (*wire.Directory, error) {
+	if _, err := s.GetDirectory(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if directory, err := s.GetCurrentDirectory(ctx); err == nil {
+		return directory, nil
+	}
+	return s.client.GetDirectory(), nil
+}
+
 // FindPeers returns the peers that have a name or a hexadecimal ID.
 func (s *Session) FindPeers(ctx context.Context, nameOrID string) ([]*wire.PeerRecord, error) {
 	if _, err := s.GetDirectory(ctx); err != nil {

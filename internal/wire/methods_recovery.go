@@ -24,6 +24,9 @@ var (
 // ListVolumes is served by a peer.
 var ListVolumes = link.Method[Empty, ListVolumesResponse]{ID: 140, Name: "ListVolumes"}
 
+// MinWitnesses is the number of peers that must agree before recovery removes a copy, so that no single peer can.
+const MinWitnesses = 2
+
 // The problems that CheckShard reports. A file has at most one of the first three.
 const (
 	// ProblemLost means that every holder on record has expired.

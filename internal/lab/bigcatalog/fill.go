@@ -119,7 +119,8 @@ func fillShard(ctx context.Context, host *consensus.Host, layout *shardLayout, m
 		})
 	})
 	if err == nil {
-		err = host.BootstrapFromImport(groupID, importID, members.Voters, members.Learners, nil)
+		// Every coordinator is filled separately, and needs the same time.
+		err = host.Restore(groupID, consensus.RestoreOptions{Voters: members.Voters, Learners: members.Learners, Time: time.UnixMilli(1), ImportID: importID})
 	}
 	if err != nil {
 		return fmt.Errorf("fill shard %d: %w", layout.Shard, err)

@@ -1,0 +1,319 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// tryOperatorCommand runs holdfast with --json and decodes its output into result, which may be nil. It returns an
+// error unless the exit code is the expected one.
+func tryOperatorCommand(ctx context.Context, clusterFile string, expected cliutil.ExitCode, result any, arguments ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*waitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, executable, append(arguments, "--json", "--cluster-file", clusterFile)...)
+	var progress bytes.Buffer
+	command.Stderr = &progress
+	output, err := command.Output()
+	if code := command.ProcessState.ExitCode(); code != int(expected) {
+		return errors.Join(fmt.Errorf("holdfast %v has exit code %d, expected %d:\n%s%s", arguments, code, expected, &progress, output), err)
+	}
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(output, result)
+}
+
+func (c *testCluster) runOperatorCommand(expected cliutil.ExitCode, result any, arguments ...string) {
+	c.t.Helper()
+	c.require(tryOperatorCommand(c.t.Context(), c.Manifest().ClusterFile, expected, result, arguments...))
+}
+
+func (c *testCluster) destroyCoordinators() {
+	c.t.Helper()
+	c.forNodes(c.WipeNode, c.listNodes(localcluster.RoleCoordinator)...)
+	c.forNodes(c.StartNode, c.listNodes(localcluster.RoleCoordinator)...)
+}
+
+func (c *testCluster) requireRecovery(expected cliutil.ExitCode, recoveredCount, deletedCount int64, flags ...string) (report operator.RecoveryReport) {
+	c.t.Helper()
+	c.runOperatorCommand(expected, &report, append([]string{"recover"}, flags...)...)
+	if report.RecoveredFiles != recoveredCount || report.DeletedFiles != deletedCount {
+		c.t.Fatalf("recover reported %+v, expected %d recovered and %d deleted files", report, recoveredCount, deletedCount)
+	}
+	return report
+}
+
+func (c *testCluster) waitUntilReadable(files ...testFile) {
+	c.t.Helper()
+	for _, file := range files {
+		c.waitUntil(func() error { return c.checkRead(file) })
+	}
+}
+
+func (c *testCluster) requireAbsent(files ...testFile) {
+	c.t.Helper()
+	for _, file := range files {
+		if err := c.checkRead(file); !errors.Is(err, client.ErrNotFound) {
+			c.t.Fatalf("read of absent file %s returned %v", file.hash, err)
+		}
+	}
+}
+
+// uploadToAll uploads a file and waits for all of its copies.
+func (c *testCluster) uploadToAll(content []byte) testFile {
+	c.t.Helper()
+	file := c.upload(content)
+	c.waitForHolders(file, "online", int(c.options.Settings.Target))
+	return file
+}
+
+func (c *testCluster) deleteFromDisks(file testFile, remainingCount int) {
+	c.t.Helper()
+	c.require(c.client.Delete(c.t.Context(), file.hash))
+	c.waitForDiskCopies(file, remainingCount)
+}
+
+func TestRestoreAndRecoverAfterLossOfEveryCoordinator(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount = 3 })
+	kept := []testFile{cluster.uploadToAll(nil), cluster.uploadToAll(makeContent(1 << 21))}
+	for range 6 {
+		kept = append(kept, cluster.uploadToAll(makeContent(1000)))
+	}
+	deletedLater, moved := cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(1<<20))
+	path := filepath.Join(t.TempDir(), "catalog.backup")
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("the backup is %v, with error %v; expected mode 0600", info, err)
+	}
+	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "backup", cluster.Manifest().ClusterFile)
+	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
+
+	// The small files continue the backup's volumes, and the large one has a volume that the backup lacks.
+	later := []testFile{cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(2000)), cluster.uploadToAll(makeContent(3 << 20))}
+	cluster.deleteFromDisks(deletedLater, 0)
+	cluster.deleteFromDisks(moved, 0)
+	later = append(later, cluster.uploadToAll(moved.content))
+	// Two holders miss a delete, and still have the file when it is recovered.
+	shortLived := cluster.uploadToAll(makeContent(1 << 20))
+	staleHolders := cluster.listDiskCopies(shortLived)[:2]
+	cluster.forNodes(cluster.KillNode, staleHolders...)
+	cluster.deleteFromDisks(shortLived, 2)
+
+	coordinator, lostDisk := cluster.listNodes(localcluster.RoleCoordinator)[0], filepath.Join(t.TempDir(), "lost-disk")
+	cluster.forNodes(cluster.KillNode, coordinator)
+	cluster.require(os.Rename(cluster.getDataDirectory(coordinator), lostDisk))
+	cluster.destroyCoordinators()
+	cluster.forNodes(cluster.StartNode, staleHolders...)
+	content, err := os.ReadFile(path)
+	cluster.require(err)
+	content[len(content)/2] ^= 1
+	cluster.require(os.WriteFile(path+".damaged", content, 0o600))
+	cluster.runOperatorCommand(cliutil.ExitCorrupt, nil, "restore", path+".damaged")
+	cluster.runOperatorCommand(cliutil.ExitUsage, nil, "restore", path, "--shards", "7")
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.waitForPeersOnline(12)
+	cluster.waitUntilReadable(kept...)
+	kept = append(kept, cluster.uploadToAll(makeContent(1000)))
+
+	// A disk of the lost epoch returns. Its log is longer than the restored one, and must not replace it.
+	cluster.forNodes(cluster.WipeNode, coordinator)
+	cluster.require(os.Rename(lostDisk, cluster.getDataDirectory(coordinator)))
+	cluster.forNodes(cluster.StartNode, coordinator)
+	cluster.waitForCoordinators(cluster.Manifest().ClusterFile, 3)
+	cluster.waitForPeersOnline(12)
+
+	cluster.requireRecovery(cliutil.ExitSuccess, 4, 2)
+	cluster.waitUntilReadable(slices.Concat(kept, later)...)
+	cluster.requireAbsent(deletedLater, shortLived)
+	cluster.waitForDiskCopies(shortLived, 0)
+	for _, file := range later {
+		cluster.waitForHolders(file, "online", 8)
+	}
+	cluster.deleteFromDisks(later[0], 0)
+	cluster.requireRecovery(cliutil.ExitSuccess, 0, 0)
+	cluster.requireAbsent(later[0])
+	var report operator.CheckReport
+	cluster.runOperatorCommand(cliutil.ExitSuccess, &report, "fsck", "--verify")
+	if expected := int64(len(kept) + len(later) - 1); report.FileCount != expected {
+		t.Fatalf("fsck found %d files, expected %d", report.FileCount, expected)
+	}
+}
+
+// A holder of a volume that is empty in the backup would be dropped at once, with the files that it received since.
+func TestRestoreKeepsCopiesThatTheBackupLacks(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.ShardCount, options.Settings.Target = localcluster.GeneratePeers(3), 1, 3
+	})
+	first := cluster.uploadToAll(makeContent(1000))
+	path := filepath.Join(t.TempDir(), "catalog.backup")
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	later := cluster.uploadToAll(makeContent(1000))
+	for range 2 {
+		cluster.destroyCoordinators()
+		cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+		cluster.waitForPeersOnline(3)
+		cluster.deleteFromDisks(first, 0)
+		time.Sleep(observationTime)
+		cluster.waitForDiskCopies(later, 3)
+		cluster.requireRecovery(cliutil.ExitSuccess, 1, 0)
+		cluster.waitUntilReadable(later)
+	}
+}
+
+// newForgingMux is a mock peer that lists a tombstone, a wrong size and an invented file in every volume.
+func newForgingMux(volumeIDs []uint64, erased, resized []byte) *link.Mux {
+	mux := (&lyingPeer{volumeIDs: volumeIDs}).newMux()
+	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
+		return &wire.ListVolumesResponse{VolumeIds: slices.Concat(volumeIDs, volumeIDs)}, nil
+	})
+	wire.ListFiles.Handle(mux, func(context.Context, *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
+		return &wire.ListFilesResponse{
+			Files:        []*wire.FileEntry{{FileId: resized, Generation: 2, SealedSize: 516}, {FileId: make([]byte, 32), Generation: 3, SealedSize: 116}},
+			RemovedFiles: []*wire.FileEntry{{FileId: erased, Generation: 1}, {FileId: erased, Generation: 9}},
+		}, nil
+	})
+	return mux
+}
+
+func (c *testCluster) decodeFileID(file testFile) []byte {
+	fileID, err := hex.DecodeString(file.fileID)
+	c.require(err)
+	return fileID
+}
+
+func TestRecoverWithoutBackupResistsOneLyingPeer(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.ShardCount, options.Settings.Target = localcluster.GeneratePeers(5), 1, 5
+	})
+	files := []testFile{cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(200_000))}
+	deleted := cluster.uploadToAll(makeContent(1000))
+	cluster.deleteFromDisks(deleted, 0)
+	peers, volumeIDs := cluster.listNodes(localcluster.RolePeer), cluster.listVolumeIDs()[:3]
+	cluster.destroyCoordinators()
+	cluster.forNodes(cluster.KillNode, peers[2:]...)
+	cluster.replacePeer(peers[0], newForgingMux(volumeIDs, cluster.decodeFileID(files[0]), cluster.decodeFileID(files[1])))
+
+	cluster.runOperatorCommand(cliutil.ExitUsage, nil, "restore", "--no-backup")
+	var credential struct{ Token string }
+	cluster.runOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards=1", "--target=5", "--heartbeat-interval=1s")
+	cluster.client.Close()
+	var err error
+	cluster.client, err = client.New(client.Options{Gateways: cluster.Manifest().Gateways, Token: credential.Token, MaxAttempts: 1})
+	cluster.require(err)
+	cluster.waitForPeersOnline(2)
+	// One honest peer is not enough by default. A later run, with more peers, finds the files.
+	cluster.requireRecovery(cliutil.ExitDegraded, 0, 0)
+	cluster.forNodes(cluster.StartNode, peers[2:]...)
+	cluster.waitForPeersOnline(5)
+	cluster.requireRecovery(cliutil.ExitDegraded, 3, 0)
+	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0, "--min-copies=1"); report.UnverifiedFiles != 4 {
+		t.Fatalf("recover reported %+v, expected 2 forgeries in each of 2 invented volumes to fail verification", report)
+	}
+	cluster.waitUntilReadable(files...)
+	cluster.requireAbsent(deleted)
+	if status := cluster.getStatus(); status.FileCount != 3 || status.StoredBytes != 202_000 {
+		t.Fatalf("status is %+v, expected 3 files of 202,000 bytes", status)
+	}
+}
+
+func TestRecoverRepairsAndReportsNames(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 1 })
+	file := cluster.uploadToAll(makeContent(1000))
+	commands := []*wire.NameCommand{{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{
+		Bucket: "photos", Record: &wire.BucketRecord{State: wire.BucketRecord_STATE_ACTIVE, Version: 1},
+	}}}}
+	// A backup has such names when it reads the file's shard before the name's.
+	for key, fileID := range map[string][]byte{"unreferenced": cluster.decodeFileID(file), "dangling": make([]byte, 32)} {
+		reference := wire.NewReference(0, time.Now())
+		commands = append(commands, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: &wire.ChangeName{
+			Kind: wire.ChangeName_KIND_PUT, OperationId: reference, Bucket: "photos", Key: key, Object: &wire.ObjectRecord{FileId: fileID, Reference: reference},
+		}}})
+	}
+	for _, command := range commands {
+		_, err := wire.ApplyName.Call(t.Context(), cluster.Client().GetLeader(wire.GetShardGroup(0)), &wire.ApplyNameRequest{Command: command})
+		cluster.require(err)
+	}
+	path := filepath.Join(t.TempDir(), "catalog.backup")
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	cluster.destroyCoordinators()
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.waitForPeersOnline(12)
+	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0); report.UnreferencedNames != 1 {
+		t.Fatalf("recover reported %+v, expected 1 unreferenced name", report)
+	}
+	var report operator.CheckReport
+	cluster.runOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--names")
+	if report.UnreferencedNames != 0 || !slices.Equal(report.FirstDanglingNames, []string{"photos/dangling"}) {
+		t.Fatalf("fsck reported %+v, expected only photos/dangling", report.NameReport)
+	}
+	if err := cluster.client.Delete(t.Context(), file.hash); !errors.Is(err, client.ErrReferenced) {
+		t.Fatalf("delete of a named file returned %v", err)
+	}
+}
+
+func TestFsckClassifiesAndPagesFiles(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target, options.Settings.DepartureTimeoutMs = localcluster.GeneratePeers(4), 4, 3000
+	})
+	var expectedIDs []string
+	for range 5 {
+		expectedIDs = append(expectedIDs, cluster.uploadToAll(makeContent(1000)).fileID)
+	}
+	waitForProblem := func(code cliutil.ExitCode, problem string, count int64, flags ...string) {
+		t.Helper()
+		cluster.waitUntil(func() error {
+			var report operator.CheckReport
+			err := tryOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, code, &report, append([]string{"fsck"}, flags...)...)
+			if err == nil && report.ProblemCounts[problem] != count {
+				return fmt.Errorf("problems are %v, expected %d %s", report.ProblemCounts, count, problem)
+			}
+			return err
+		})
+	}
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
+	peers := cluster.listNodes(localcluster.RolePeer)
+	cluster.forNodes(cluster.KillNode, peers[:2]...)
+	waitForProblem(cliutil.ExitDegraded, wire.ProblemBelowFloor, 5)
+	waitForProblem(cliutil.ExitDegraded, wire.ProblemFewGroups, 5)
+
+	var listedIDs []string
+	for arguments := []string{"fsck", "--limit=2"}; arguments != nil; {
+		var page operator.CheckReport
+		cluster.runOperatorCommand(cliutil.ExitDegraded, &page, arguments...)
+		for _, finding := range page.Findings {
+			listedIDs = append(listedIDs, finding.FileID)
+		}
+		if arguments = []string{"fsck", "--limit=2", "--after", page.NextCursor}; page.NextCursor == "" {
+			arguments = nil
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(listedIDs)), slices.Sorted(slices.Values(expectedIDs))) {
+		t.Fatalf("the pages list %v, expected %v", listedIDs, expectedIDs)
+	}
+
+	// With no peer online, none can be observed, so none expires.
+	cluster.forNodes(cluster.KillNode, peers[2:]...)
+	waitForProblem(cliutil.ExitUnreadable, wire.ProblemUnreachable, 5)
+	cluster.forNodes(cluster.WipeNode, peers[0])
+	cluster.forNodes(cluster.StartNode, peers[0])
+	waitForProblem(cliutil.ExitUnreadable, wire.ProblemLost, 5)
+}
