@@ -181,6 +181,10 @@ func (v *verifier) describeOperation(o *Operation) string {
 func (v *verifier) checkFaults() {
 	for _, fault := range v.faults {
 		v.report.Faults[v.nameFault(fault)]++
+		isLong := fault.Healing-fault.Injected > v.settings.DepartureTimeout && faultEffects[fault.Kind]&anyOutage != 0
+		if isLong && len(fault.Nodes) >= len(v.peers)/3 && len(fault.Nodes) < len(v.peers) && !slices.ContainsFunc(fault.Nodes, v.isServer) {
+			v.report.Paths["returns of a third or more of the peers after the departure timeout"]++
+		}
 		v.require(RuleCrash, fault.Kind != faultCrash, 0, fault.End, func() string { return fmt.Sprint(fault.Nodes, " exited without a fault") })
 	}
 }
@@ -193,6 +197,10 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	v.report.Answers[o.Method.String()+" "+describeStatus(o.Status)]++
 	describe := func() string { return v.describeOperation(o) }
 	isRead := o.Method >= MethodGet
+	beginsAtCoordinator := func(f *Fault) bool { return f.Start >= o.Start && slices.ContainsFunc(f.Nodes, v.isCoordinator) }
+	if !isRead && v.findFault(anyOutage, o.Start, o.End, beginsAtCoordinator) {
+		v.report.Paths[o.Method.String()+"s in flight when a coordinator's fault began"]++
+	}
 	switch {
 	case isSuccess(o.Status):
 		v.require(RuleExactRead, o.Mismatch == "", f.key, o.Start, describe)
