@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 const (
 	maintenanceInterval = 50 * time.Millisecond
+	// scanBudget is the part of each maintenanceInterval that may go to volumes with work. Without a bound, a backlog
+	// starves the events that end tasks, and never shrinks; see journal/scale.md.
+	scanBudget = 10 * time.Millisecond
 	// sweepInterval is the time between sweeps for stale uploads, due inventories and audits.
 	sweepInterval = time.Second
 	// assessBatchSize bounds how long maintenance keeps uploads waiting for the planner.
@@ -108,12 +112,14 @@ type maintenance struct {
 	peers      map[uint64]*peerState
 	// dirty holds the volumes to assess, and working those whose work is not nil.
 	dirty, working map[*volumeState]struct{}
-	inventoryQueue map[*peerState]struct{}
-	auditQueue     map[holderKey]struct{}
-	auditRecords   map[*peerState]*auditRecord
-	releases       releaseTable
-	totals         totals
-	departures     departureMeter
+	// unscanned is the rest of the current pass over working, and repairCandidates what the pass has found so far.
+	unscanned, repairCandidates []*volumeState
+	inventoryQueue              map[*peerState]struct{}
+	auditQueue                  map[holderKey]struct{}
+	auditRecords                map[*peerState]*auditRecord
+	releases                    releaseTable
+	totals                      totals
+	departures                  departureMeter
 }
 
 func newMaintenance(leader *Leader) *maintenance {
@@ -318,9 +324,16 @@ func (m *maintenance) addLoad(volume *catalog.Volume, sign int64) {
 }
 
 // startVolumeTasks starts what each volume with work needs, and forgets the volumes that need nothing more.
+// A pass that exceeds scanBudget continues in the next call. Repairs are planned at its end, from all candidates.
 func (m *maintenance) startVolumeTasks(ctx context.Context) {
-	var repairCandidates []*volumeState
-	for state := range m.working {
+	if len(m.unscanned) == 0 {
+		m.unscanned = slices.Collect(maps.Keys(m.working))
+	}
+	for start := time.Now(); len(m.unscanned) > 0; m.unscanned = m.unscanned[1:] {
+		if time.Since(start) > scanBudget {
+			return
+		}
+		state := m.unscanned[0]
 		work, isIdle := state.work, true
 		if cleanup := m.findCleanup(state); cleanup != nil {
 			isIdle = false
@@ -332,14 +345,15 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 		}
 		if !work.belowFloor.IsEmpty() {
 			isIdle = false
-			if work.transfer.isReady() {
-				repairCandidates = append(repairCandidates, state)
-			}
+			m.repairCandidates = append(m.repairCandidates, state)
 		}
 		if isIdle && !work.cleanup.isRunning() && !work.transfer.isRunning() {
 			state.work = nil
 			delete(m.working, state)
 		}
 	}
-	m.startRepairs(ctx, repairCandidates)
+	m.startRepairs(ctx, slices.DeleteFunc(m.repairCandidates, func(state *volumeState) bool {
+		return state.work.belowFloor.IsEmpty() || !state.work.transfer.isReady()
+	}))
+	m.repairCandidates = m.repairCandidates[:0]
 }
