@@ -52,3 +52,10 @@ The first version probed the directory on every ping and gave each link a period
 pinging once a second, an idle peer used 1.89, 1.50 and 1.69 ms of CPU per second. Probing at most every 2 s and
 postponing the timer on each ping gave 1.43, 1.30 and 1.33 ms in a cluster that ran at the same time. The two changes
 were not measured separately, and the remainder was not profiled.
+
+## Loading indexes on demand
+
+Reading every index before serving looked quick: 0.2 s for 300,000 files from the page cache. On a modeled slow disk (15 ms per
+operation, 20 MiB/s) with the archive's 1,760 volumes per 300,000 files, it is 8,806 operations and 76 MB, or 136 s. The store now
+reads 32 indexes at start, and any other when a request needs it: 2.6 s to the first read, not counting the background reader's
+competing seeks. The cost is that a peer takes no new files until all are read, because its used quota is unknown.

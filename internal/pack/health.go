@@ -39,7 +39,7 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
 	return &wire.PeerHealth{
 		Serving:          isServing,
-		Accepting:        isServing && !s.isLowOnSpace.Load() && !s.isQuotaTight(),
+		Accepting:        isServing && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isQuotaTight(),
 		UsedBytes:        s.usedBytes.Load(),
 		InventoryVersion: s.inventoryVersion.Load(),
 	}
@@ -52,6 +52,9 @@ func (s *Store) isQuotaTight() bool {
 
 // reserveBytes adds size to usedBytes, or fails with CodeFull.
 func (s *Store) reserveBytes(size int64) error {
+	if s.isLoading() {
+		return errIndexNotLoaded
+	}
 	if freeBytes, err := s.fileSystem.GetFreeBytes(s.directory); err == nil && freeBytes < size+minFreeBytes {
 		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
 	}
@@ -144,7 +147,7 @@ func (s *Store) probeDisk() (err error) {
 		return err
 	}
 	slices.Sort(names)
-	for _, p := range s.listPacks() {
+	for _, p := range s.listRegisteredPacks() {
 		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
 			p.verifyIndex()
 		}

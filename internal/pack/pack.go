@@ -16,6 +16,9 @@ type pack struct {
 	volumeID uint64
 	path     string
 	isStaged bool
+	// existedAtStart is set for the packs whose index firstLoad reads.
+	existedAtStart bool
+	firstLoad      sync.Once
 
 	// activateMu serializes activations.
 	activateMu sync.Mutex

@@ -84,10 +84,11 @@ func (p *pack) markDamaged(entry record, cause error) bool {
 
 // ListInventory returns the volumes of a shard that have an intact copy, in order of volume ID.
 func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
-	for _, p := range s.listPacks() {
+	for _, p := range s.listRegisteredPacks() {
 		if wire.GetVolumeShard(p.volumeID) != shard {
 			continue
 		}
+		_ = p.loadOnce() // A pack that fails to load lists nothing.
 		if inventory := p.getInventory(); len(inventory.Generations) > 0 {
 			volumes = append(volumes, inventory)
 		}
@@ -142,6 +143,10 @@ func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResp
 
 // Locate returns the intact copies of the given files, in any volume.
 func (s *Store) Locate(encodedIDs [][]byte) (files []*wire.LocatedFile, err error) {
+	// Gateways probe a peer with an empty request, which must not wait for the disk.
+	if len(encodedIDs) == 0 {
+		return nil, nil
+	}
 	fileIDs := make([]crypt.FileID, len(encodedIDs))
 	for i, encoded := range encodedIDs {
 		if fileIDs[i], err = parseFileID(encoded); err != nil {

@@ -12,7 +12,7 @@ import (
 
 // The disk's time is computed from its operations and bytes, so the result does not depend on the test machine.
 func TestStartWith300000FilesOnSlowDisk(t *testing.T) {
-	const volumeCount, filesPerVolume = 60, 5000
+	const volumeCount, filesPerVolume = 1760, 171
 	const seekTime, bytesPerSecond = 15 * time.Millisecond, 20 << 20
 	f := newFixture(t)
 	var file testFile
@@ -25,19 +25,18 @@ func TestStartWith300000FilesOnSlowDisk(t *testing.T) {
 	}
 	f.Close()
 	var operationCount int64
-	f.disk.readBytes, f.disk.intercept = 0, func(operation string) error {
-		// The size of an open file comes from its inode in memory.
-		if operation != "size" {
-			operationCount++
-		}
-		return nil
-	}
-	f.open()
+	f.disk.readBytes, f.disk.intercept = 0, func(string) error { operationCount++; return nil }
+	// Without its workers, the store reads only what the first request needs.
+	store, err := newStore(f.dataDirectory, Options{FileSystem: f.disk})
+	f.expectCode(err, link.CodeOK)
+	f.Store = store
 	f.expectCode(f.verifyFile(file), link.CodeOK)
-	inventory := &wire.InventoryResponse{Volumes: f.ListInventory(0)}
 	diskTime := time.Duration(operationCount)*seekTime + time.Duration(f.disk.readBytes)*time.Second/bytesPerSecond
-	t.Logf("%d operations and %d bytes take %v; the inventory has %d bytes", operationCount, f.disk.readBytes, diskTime, proto.Size(inventory))
+	f.expectTrue(!f.GetHealth().Accepting, "the store accepts files before it knows how much of its quota is used")
+	inventory := &wire.InventoryResponse{Volumes: f.ListInventory(0)}
+	f.expectTrue(f.GetHealth().Accepting, "the store accepts no files although every index is loaded")
+	t.Logf("the first read needs %v of disk time; the inventory has %d bytes", diskTime, proto.Size(inventory))
 	f.expectTrue(diskTime < 10*time.Second, "the first read needs %v of disk time", diskTime)
 	f.expectTrue(len(inventory.Volumes) == volumeCount && proto.Size(inventory) <= 32*volumeCount, "inventory is %v", inventory)
-	f.Close()
+	f.closeFiles()
 }

@@ -19,7 +19,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -58,15 +57,31 @@ type Store struct {
 	maintenanceWakeup chan struct{}
 	probeWakeup       chan struct{}
 
+	unloadedPackCount atomic.Int64
+	loaded            chan struct{}
+
 	probeFile                                           atomic.Pointer[File] // nil while a full disk prevents its creation
 	usedBytes, writeCount                               atomic.Int64
 	inventoryVersion                                    atomic.Uint64
 	isFailing, hasRecentError, isLowOnSpace, hasReserve atomic.Bool
 }
 
-// Open reads the indexes of the packs in dataDirectory, and starts compaction, scrubbing and disk probes.
+// Open finds the packs in dataDirectory, and starts the reading of their indexes, compaction, scrubbing and disk probes.
 // An unreadable pack makes only its volume unavailable.
 func Open(dataDirectory string, options Options) (*Store, error) {
+	s, err := newStore(dataDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	for _, run := range []func(context.Context){s.loadRemainingPacks, s.runMaintenance, s.runScrubber, s.runProbes} {
+		s.workers.Go(func() { run(ctx) })
+	}
+	return s, nil
+}
+
+func newStore(dataDirectory string, options Options) (*Store, error) {
 	directory := filepath.Join(dataDirectory, packDirectoryName)
 	if options.FileSystem == nil {
 		options.FileSystem = OSFileSystem{}
@@ -82,54 +97,17 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		stagedPacks:       map[stagedKey]*pack{},
 		pendingPacks:      map[*pack]struct{}{},
 		maintenanceWakeup: make(chan struct{}, 1),
+		loaded:            make(chan struct{}),
 		probeWakeup:       make(chan struct{}, 1),
 	}
 	s.SetQuota(options.QuotaBytes)
 	s.handles.fileSystem = s.fileSystem
-	if err := s.loadPacks(); err != nil {
+	if err := s.findPacks(); err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open pack directory %s: %w", directory, err)
 	}
 	s.updateFreeSpace()
-	ctx, cancel := context.WithCancel(context.Background())
-	s.cancel = cancel
-	for _, run := range []func(context.Context){s.runMaintenance, s.runScrubber, s.runProbes} {
-		s.workers.Go(func() { run(ctx) })
-	}
 	return s, nil
-}
-
-func (s *Store) loadPacks() error {
-	names, err := s.fileSystem.ListDirectory(s.directory)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if volumeID, ok := parsePackName(name); ok {
-			s.getOrCreatePack(volumeID)
-		} else if strings.HasSuffix(name, stagedSuffix) || strings.HasSuffix(name, temporarySuffix) {
-			if err := s.fileSystem.Remove(filepath.Join(s.directory, name)); err != nil {
-				return err
-			}
-		}
-	}
-	s.hasReserve.Store(slices.Contains(names, reserveFileName))
-	// A killed process may have left a creation or a rename unsynced. Without packs, the directory itself may be new.
-	syncedDirectory := s.directory
-	if len(s.packs) == 0 {
-		syncedDirectory = filepath.Dir(s.directory)
-	}
-	for _, err := range []error{s.openProbeFile(), s.fileSystem.SyncDirectory(syncedDirectory)} {
-		if err != nil && !isDiskFull(err) {
-			return err
-		}
-	}
-	for _, p := range s.listPacks() {
-		if err := p.load(); errors.As(err, new(unsupportedVersionError)) {
-			return err
-		}
-	}
-	return nil
 }
 
 // Close waits for running requests and background work, and closes all files. It writes nothing.
@@ -177,14 +155,22 @@ func (s *Store) endRequest(err *error) {
 
 func isFileSystemError(err error) bool { return isDiskFull(err) || errors.As(err, new(*fs.PathError)) }
 
+// getPack returns a volume's pack, with its index loaded, or nil.
 func (s *Store) getPack(volumeID uint64) *pack {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.packs[volumeID]
+	p := s.packs[volumeID]
+	s.mu.RUnlock()
+	if p != nil {
+		_ = p.loadOnce() // The pack remembers its failure.
+	}
+	return p
 }
 
 // getOrCreatePack creates no file; the first write does.
 func (s *Store) getOrCreatePack(volumeID uint64) *pack {
+	if p := s.getPack(volumeID); p != nil {
+		return p
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.packs[volumeID] == nil {
@@ -195,8 +181,18 @@ func (s *Store) getOrCreatePack(volumeID uint64) *pack {
 
 func compareVolumeIDs(left, right *pack) int { return cmp.Compare(left.volumeID, right.volumeID) }
 
-func (s *Store) listPacks() []*pack {
+// listRegisteredPacks returns the packs without touching the disk. Those that are not loaded yet have a failure.
+func (s *Store) listRegisteredPacks() []*pack {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.SortedFunc(maps.Values(s.packs), compareVolumeIDs)
+}
+
+// listPacks returns the packs once every index is loaded.
+func (s *Store) listPacks() []*pack {
+	packs := s.listRegisteredPacks()
+	for _, p := range packs {
+		_ = p.loadOnce() // The pack remembers its failure.
+	}
+	return packs
 }

@@ -22,7 +22,7 @@ type VolumeUsage struct {
 
 // ListUsage returns the usage of each volume in order of ID, without touching the disk. It also works after Close.
 func (s *Store) ListUsage() (volumes []VolumeUsage) {
-	for _, p := range s.listPacks() {
+	for _, p := range s.listRegisteredPacks() {
 		p.mu.Lock()
 		usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.failure != nil}
 		for i := range p.entries {

@@ -156,6 +156,13 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	d.stop = stop
 	workers.Go(func() { d.saveEnrollmentChanges(serveCtx) })
 	workers.Go(func() {
+		select {
+		case <-d.store.Loaded():
+			d.resetRelease() // Only now is it known whether the quota is exceeded.
+		case <-serveCtx.Done():
+		}
+	})
+	workers.Go(func() {
 		if err := d.serveControl(serveCtx); err != nil && serveCtx.Err() == nil {
 			d.logger.Warn("no control channel; 'holdfast peer status', 'set' and 'leave' cannot reach this process", "error", err)
 		}
