@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -34,6 +32,7 @@ type network struct {
 	group  sync.WaitGroup
 	// listProcesses returns the name of each running node by process ID.
 	listProcesses func() map[int]string
+	recordFault   func(Fault)
 
 	partitionCount atomic.Int32
 	mutex          sync.Mutex
@@ -43,12 +42,12 @@ type network struct {
 
 	ownersMutex sync.Mutex
 	ownersTime  Time
-	owners      map[[2]int]string
+	owners      map[string]string
 }
 
-func newNetwork(listProcesses func() map[int]string) *network {
+func newNetwork(listProcesses func() map[int]string, recordFault func(Fault)) *network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &network{ctx: ctx, cancel: cancel, listProcesses: listProcesses, healed: make(chan struct{})}
+	return &network{ctx: ctx, cancel: cancel, listProcesses: listProcesses, recordFault: recordFault, healed: make(chan struct{})}
 }
 
 func (n *network) close() {
@@ -108,10 +107,8 @@ func (n *network) startProxy(server, advertisedAddress, listenAddress string) er
 
 func (n *network) relayConnection(client net.Conn, server, listenAddress string) {
 	defer client.Close()
-	acceptTime, ports := getTime(), [2]int{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}
-	getClient := sync.OnceValue(func() string { return n.findOwner(ports, acceptTime) })
+	getClient := sync.OnceValue(func() string { return n.findOwner(client) })
 	getServer := func() string { return server }
-	n.waitForRoute(getClient, getServer)
 	upstream, err := net.Dial("tcp", listenAddress)
 	if err != nil {
 		return
@@ -133,38 +130,36 @@ func (n *network) relayConnection(client net.Conn, server, listenAddress string)
 	copyBytes(client, upstream, getClient, getServer)
 }
 
-// findOwner returns the node that dialed the connection with the given local and remote ports, or "" for another
-// process. All nodes share one IP address, so the answer comes from /proc.
-func (n *network) findOwner(ports [2]int, acceptTime Time) string {
+// findOwner returns the node that dialed a connection, or "" for another process. All nodes share one IP address, so the
+// answer comes from the kernel. A slow answer delays the connection, and is therefore reported as a stall.
+func (n *network) findOwner(client net.Conn) string {
+	start := getTime()
+	defer func() {
+		if end := getTime(); end-start > stallThreshold {
+			n.recordFault(Fault{Kind: faultMachineStall, Start: start, End: end})
+		}
+	}()
+	inode := findSocketInode(client.RemoteAddr().(*net.TCPAddr), client.LocalAddr().(*net.TCPAddr))
+	if inode == 0 {
+		return ""
+	}
+	link := fmt.Sprintf("socket:[%d]", inode)
 	n.ownersMutex.Lock()
 	defer n.ownersMutex.Unlock()
-	// A read of /proc/net/tcp can skip a row while other sockets close, so a missing one is looked for twice.
-	for attempt := 0; attempt < 2 && (n.ownersTime < acceptTime || n.owners[ports] == ""); attempt++ {
-		n.ownersTime, n.owners = getTime(), readSocketOwners(n.listProcesses())
+	if n.owners[link] == "" && n.ownersTime < start {
+		n.ownersTime, n.owners = getTime(), readDescriptorOwners(n.listProcesses())
 	}
-	return n.owners[ports]
+	return n.owners[link]
 }
 
-func readSocketOwners(processes map[int]string) map[[2]int]string {
-	ownersByLink := map[string]string{}
+// readDescriptorOwners maps the target of each open descriptor to the name of its process.
+func readDescriptorOwners(processes map[int]string) map[string]string {
+	owners := map[string]string{}
 	for pid, name := range processes {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The process may have exited.
 		for _, path := range paths {
 			if link, err := os.Readlink(path); err == nil {
-				ownersByLink[link] = name
-			}
-		}
-	}
-	parsePort := func(address string) int {
-		port, _ := strconv.ParseUint(address[strings.IndexByte(address, ':')+1:], 16, 16)
-		return int(port)
-	}
-	owners := map[[2]int]string{}
-	table, _ := os.ReadFile("/proc/net/tcp") // TestPartitionBlocksOneDirection fails if it is unreadable.
-	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > 9 {
-			if owner := ownersByLink["socket:["+fields[9]+"]"]; owner != "" {
-				owners[[2]int{parsePort(fields[1]), parsePort(fields[2])}] = owner
+				owners[link] = name
 			}
 		}
 	}

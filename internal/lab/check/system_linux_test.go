@@ -21,7 +21,7 @@ func TestPartitionBlocksOneDirection(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	defer listener.Close()
-	proxies := newNetwork(func() map[int]string { return map[int]string{os.Getpid(): "client"} })
+	proxies := newNetwork(func() map[int]string { return map[int]string{os.Getpid(): "client"} }, func(Fault) {})
 	defer proxies.close()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	requireNoError(t, proxies.startProxy("server", "127.0.0.2:"+port, listener.Addr().String()))

@@ -4,6 +4,7 @@ package check
 
 import (
 	"errors"
+	"net"
 	"syscall"
 )
 
@@ -20,5 +21,7 @@ func (loopDisk) fill() error             { return errors.ErrUnsupported }
 func (d loopDisk) getFillerPath() string { return d.mountPoint }
 
 func failWrites(int) (func(), error) { return nil, errors.ErrUnsupported }
+
+func findSocketInode(_, _ *net.TCPAddr) uint32 { return 0 }
 
 func newCloneAttributes() *syscall.SysProcAttr { return nil }

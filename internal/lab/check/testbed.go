@@ -67,7 +67,7 @@ func startTestbed(ctx context.Context, options *Options, selected shape, directo
 		shape: selected, options: options, recorder: recorder,
 		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
 	}
-	t.network = newNetwork(t.listProcesses)
+	t.network = newNetwork(t.listProcesses, recorder.recordFault)
 	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	settings := localcluster.NewDefaultSettings(t.coordinatorCount)
 	settings.Target, settings.Spare, settings.Floor = uint32(t.Target), uint32(t.Spare), uint32(t.Floor)

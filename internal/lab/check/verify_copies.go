@@ -163,7 +163,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 	put := f.puts[0]
 	copyCount := 0
 	for _, s := range f.spans {
-		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
+		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) || v.mayBeReindexed(f, s) {
 			continue
 		}
 		if copyCount++; copyCount <= v.settings.Target {
@@ -198,6 +198,17 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			return fmt.Sprintf("%s received copy %d while %v were reachable; target is %d and floor %d", s.peer, copyCount, reachable, v.settings.Target, v.settings.Floor)
 		})
 	}
+}
+
+// mayBeReindexed reports whether a copy can be one that bit rot hid, until its peer rewrote the index from memory.
+func (v *verifier) mayBeReindexed(f *fileHistory, s *span) bool {
+	return slices.ContainsFunc(f.spans, func(earlier *span) bool {
+		return earlier.peer == s.peer && earlier.notAfter <= s.from && v.hadBitRot(s.peer, earlier.until, earlier.notAfter)
+	})
+}
+
+func (v *verifier) hadBitRot(peer string, start, end Time) bool {
+	return v.findFault(altersDisk, start, end, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
 }
 
 // wasServing reports whether no fault can have made a shard's leader discount the copy.
@@ -256,8 +267,7 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	for _, peer := range f.listing.Peers {
 		sampled := v.findNextSample(peer, f.listing.End)
 		hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool { return s.peer == peer && s.isPossible(f.listing.Start, sampled) })
-		isRotten := v.findFault(altersDisk, f.operations[0].Start, maxTime, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
-		if !hasCopy && isRotten {
+		if !hasCopy && v.hadBitRot(peer, f.operations[0].Start, maxTime) {
 			// The next scrub may be minutes away.
 			v.report.Paths["listed copies missing from rotten disks"]++
 		} else if sampled != maxTime {
