@@ -317,3 +317,14 @@ func TestFsckClassifiesAndPagesFiles(t *testing.T) {
 	cluster.forNodes(cluster.StartNode, peers[0])
 	waitForProblem(cliutil.ExitUnreadable, wire.ProblemLost, 5)
 }
+
+func TestFsckVerifyFindsDamagedCopies(t *testing.T) {
+	cluster := startCluster(t, nil)
+	file := cluster.uploadToAll(makeContent(2 << 20))
+	cluster.forNodes(cluster.damageLargestFile, cluster.listDiskCopies(file)...)
+	var report operator.CheckReport
+	cluster.runOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--verify")
+	if len(report.Findings) != 1 || report.Findings[0].FileID != file.fileID || !slices.Contains(report.Findings[0].Problems, wire.ProblemLost) {
+		t.Fatalf("findings are %v, expected %s to be lost", report.Findings, file.fileID)
+	}
+}
