@@ -19,6 +19,8 @@ const (
 	// scanBudget is the part of each maintenanceInterval that may go to volumes with work. Without a bound, a backlog
 	// starves the events that end tasks, and never shrinks; see journal/scale.md.
 	scanBudget = 10 * time.Millisecond
+	// peersPerCompletion raises the limit on completions in a large cluster, where uplinks are what bounds them.
+	peersPerCompletion = 2
 	// sweepInterval is the time between sweeps for stale uploads, due inventories and audits.
 	sweepInterval = time.Second
 	// assessBatchSize bounds how long maintenance keeps uploads waiting for the planner.
@@ -105,6 +107,8 @@ type maintenance struct {
 	taskCounts    [taskKindCount]int
 	abortSlot     taskSlot
 	nextRepairRun time.Time
+	// onlineCount is the number of online peers at the last call of applyChanges.
+	onlineCount int
 
 	volumes map[uint64]*volumeState
 	// volumeList holds the same volumes, for random choice.
@@ -173,10 +177,18 @@ func (m *maintenance) synchronize(ctx context.Context) error {
 	return m.inspectState(ctx, m.applyChanges)
 }
 
+func (m *maintenance) isAtTaskLimit(kind taskKind) bool {
+	limit := taskLimits[kind]
+	if kind == taskCompletion {
+		limit = max(limit, m.onlineCount/(peersPerCompletion*int(m.Settings.ShardCount)))
+	}
+	return m.taskCounts[kind] >= limit
+}
+
 // startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
 // maintenance goroutine.
 func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
-	if !slot.isReady() || m.taskCounts[kind] >= taskLimits[kind] {
+	if !slot.isReady() || m.isAtTaskLimit(kind) {
 		return false
 	}
 	taskContext, cancel := context.WithCancel(ctx)
@@ -233,6 +245,7 @@ func (m *maintenance) applyChanges() {
 			}
 		})
 	}
+	m.Roster.Read(func(table *roster.Table) { m.onlineCount = table.Population.CountOnline() })
 	m.status.Store(m.totals.summarize(m.Settings.GetCopyLimit(), m.taskCounts[taskRepair]+m.taskCounts[taskCompletion]))
 }
 

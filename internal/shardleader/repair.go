@@ -58,7 +58,7 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 		work.owed, work.owedTime = owed, time.Now()
 	}
 	delay := completionDelay + time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second
-	if !work.transfer.isReady() || time.Since(work.owedTime) < delay || m.taskCounts[taskCompletion] >= taskLimits[taskCompletion] {
+	if !work.transfer.isReady() || time.Since(work.owedTime) < delay || m.isAtTaskLimit(taskCompletion) {
 		return
 	}
 	for _, index := range rand.Perm(len(volume.Holders)) {
