@@ -40,6 +40,8 @@ type Options struct {
 	IdleTimeout time.Duration
 	// Uplink limits the rate of sending; nil is unlimited.
 	Uplink *Uplink
+	// SendDelay holds every write for this long after the handshake, to test with a wide-area round trip.
+	SendDelay time.Duration
 	// OnOpen, if set, is called before the first frame is read. It must not block.
 	OnOpen func(*Conn)
 }
@@ -110,6 +112,9 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 		c.mu.Lock()
 		c.keepalive = time.AfterFunc(options.IdleTimeout/silentTicksBeforeClose, c.checkKeepalive)
 		c.mu.Unlock()
+	}
+	if options.SendDelay > 0 {
+		c.startSendDelay()
 	}
 	if options.OnOpen != nil {
 		options.OnOpen(c)

@@ -8,4 +8,4 @@ import (
 )
 
 // configureSocket returns the socket itself, so TLS reads about one record per system call.
-func configureSocket(socket net.Conn) io.Reader { return socket }
+func configureSocket(socket net.Conn) (io.Reader, io.Writer) { return socket, socket }

@@ -3,7 +3,9 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -15,15 +17,15 @@ import (
 // maxUnsentBytes limits the bytes that wait in the kernel, where an urgent frame cannot pass them.
 const maxUnsentBytes = 64 << 10
 
-// configureSocket sets socket options and returns the most efficient reader of the socket.
-func configureSocket(socket net.Conn) io.Reader {
+// configureSocket sets socket options and returns the most efficient reader and writer of the socket.
+func configureSocket(socket net.Conn) (io.Reader, io.Writer) {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
-		return socket
+		return socket, socket
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return socket
+		return socket, socket
 	}
 	// The option only improves latency, so a kernel that lacks it is acceptable.
 	_ = raw.Control(func(fd uintptr) {
@@ -31,7 +33,41 @@ func configureSocket(socket net.Conn) io.Reader {
 	})
 	reader := &socketReader{raw: raw}
 	reader.tryRead = reader.readAvailable
-	return reader
+	writer := &socketWriter{raw: raw}
+	writer.tryWrite = writer.writeAvailable
+	return reader, writer
+}
+
+// socketWriter serves one Write at a time.
+type socketWriter struct {
+	raw syscall.RawConn
+	// tryWrite is writeAvailable, stored to avoid an allocation for each write.
+	tryWrite  func(fd uintptr) bool
+	unwritten []byte
+	err       error
+}
+
+func (w *socketWriter) Write(p []byte) (int, error) {
+	w.unwritten, w.err = p, nil
+	err := w.raw.Write(w.tryWrite)
+	count := len(p) - len(w.unwritten)
+	w.unwritten = nil
+	return count, cmp.Or(err, w.err)
+}
+
+// writeAvailable returns false when the write would block.
+func (w *socketWriter) writeAvailable(fd uintptr) bool {
+	for len(w.unwritten) > 0 && w.err == nil {
+		switch count, err := writeSocket(fd, w.unwritten); {
+		case err == nil:
+			w.unwritten = w.unwritten[count:]
+		case errors.Is(err, syscall.EAGAIN):
+			return false
+		case !errors.Is(err, syscall.EINTR):
+			w.err = os.NewSyscallError("write", err)
+		}
+	}
+	return true
 }
 
 // socketReader is a buffered reader that holds a buffer only while it has unread bytes.
@@ -88,16 +124,16 @@ func (s *recordScanner) advance(data []byte) int {
 // readAvailable returns false when the read would block.
 func (r *socketReader) readAvailable(fd uintptr) bool {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
-	n, err := syscall.Read(int(fd), buffer[:])
-	for err == syscall.EINTR {
-		n, err = syscall.Read(int(fd), buffer[:])
+	n, err := readSocket(fd, buffer[:])
+	for errors.Is(err, syscall.EINTR) {
+		n, err = readSocket(fd, buffer[:])
 	}
 	if n > 0 {
 		r.buffer, r.unread = buffer, buffer[:n]
 		return true
 	}
 	bufferPool.Put(buffer)
-	if err == syscall.EAGAIN {
+	if errors.Is(err, syscall.EAGAIN) {
 		return false
 	}
 	if r.err = io.EOF; err != nil {

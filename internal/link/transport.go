@@ -19,6 +19,7 @@ type transport struct {
 	// lastReceive and lastSend are values of readClock.
 	lastReceive, lastSend atomic.Int64
 	reader                io.Reader
+	writer                io.Writer
 
 	// writeMu orders the writer's batches and the alerts and key updates that TLS writes from the reader.
 	writeMu sync.Mutex
@@ -27,7 +28,8 @@ type transport struct {
 }
 
 func newTransport(socket net.Conn) *transport {
-	t := &transport{Conn: socket, reader: configureSocket(socket)}
+	t := &transport{Conn: socket}
+	t.reader, t.writer = configureSocket(socket)
 	t.lastReceive.Store(readClock())
 	return t
 }
@@ -44,7 +46,7 @@ func (t *transport) Write(p []byte) (int, error) {
 	t.writeMu.Lock()
 	defer t.writeMu.Unlock()
 	if t.records == nil {
-		return t.Conn.Write(p)
+		return t.writer.Write(p)
 	}
 	t.records = append(t.records, p...)
 	return len(p), nil
@@ -66,7 +68,7 @@ func (t *transport) writeCoalesced(stream io.Writer, batch []byte, deadline time
 	t.writeMu.Lock()
 	defer t.writeMu.Unlock()
 	if err == nil {
-		_, err = t.Conn.Write(t.records)
+		_, err = t.writer.Write(t.records)
 	}
 	t.records = nil
 	t.lastSend.Store(readClock())

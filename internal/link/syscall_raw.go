@@ -1,0 +1,27 @@
+//go:build linux && !race
+
+package link
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// The sockets are non-blocking, so these calls bypass the scheduler. An ordinary system call wakes the runtime's monitor
+// thread, which costs a mostly idle process more than the request does; see journal/main-job.md.
+
+func readSocket(fd uintptr, buffer []byte) (int, error) {
+	return transferBytes(syscall.SYS_READ, fd, buffer)
+}
+
+func writeSocket(fd uintptr, data []byte) (int, error) {
+	return transferBytes(syscall.SYS_WRITE, fd, data)
+}
+
+func transferBytes(trap, fd uintptr, buffer []byte) (int, error) {
+	count, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
