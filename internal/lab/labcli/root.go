@@ -29,6 +29,7 @@ func NewRootCommand() *cobra.Command {
 		newMergeCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
+		newThroughputCommand(),
 		newTraceCommand(),
 		newUsageCommand(),
 	)

@@ -187,7 +187,7 @@ func TestSampleZipfMatchesDistribution(t *testing.T) {
 	for _, exponent := range []float64{0, 0.5, 0.9, 1, 2} {
 		var counts [rankCount]float64
 		for range sampleCount {
-			counts[sampleZipf(random, rankCount, exponent)]++
+			counts[SampleZipf(random, rankCount, exponent)]++
 		}
 		var totalWeight float64
 		for index := range counts {

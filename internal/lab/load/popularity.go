@@ -30,7 +30,7 @@ func (r *fileRanking) addFile(f file) {
 func (r *fileRanking) sampleFile(random *rand.Rand, exponent float64, slice partition.Slice) (file, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rank := sampleZipf(random, len(r.files)*slice.GetCount(), exponent)
+	rank := SampleZipf(random, len(r.files)*slice.GetCount(), exponent)
 	if !slice.Contains(rank) {
 		return file{}, false
 	}
@@ -43,9 +43,9 @@ func (r *fileRanking) listFiles() []file {
 	return slices.Clone(r.files)
 }
 
-// sampleZipf returns an index below count with probability proportional to (index+1)^-exponent.
+// SampleZipf returns an index below count with probability proportional to (index+1)^-exponent.
 // It uses rejection-inversion, which needs no table, so count may grow, and which allows exponents up to 1.
-func sampleZipf(random *rand.Rand, count int, exponent float64) int {
+func SampleZipf(random *rand.Rand, count int, exponent float64) int {
 	if exponent == 0 {
 		return random.IntN(count)
 	}

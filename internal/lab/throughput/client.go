@@ -1,0 +1,128 @@
+package throughput
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	requestTimeout  = 30 * time.Second
+	readBufferBytes = 128 << 10
+	// maxReplyBytes bounds every response body that is not file content.
+	maxReplyBytes = 64 << 10
+)
+
+var errWrongBody = errors.New("response body differs from the uploaded content")
+
+// request is a serialized request header with its destination.
+type request struct {
+	address string
+	header  []byte
+}
+
+// serializeRequest formats source's header for a body of bodySize bytes.
+func serializeRequest(source *http.Request, bodySize int) request {
+	var header bytes.Buffer
+	fmt.Fprintf(&header, "%s %s HTTP/1.1\r\nHost: %s\r\n", source.Method, source.URL.RequestURI(), source.URL.Host)
+	if source.Method == http.MethodPut {
+		fmt.Fprintf(&header, "Content-Length: %d\r\n", bodySize)
+	}
+	_ = source.Header.Write(&header) // A bytes.Buffer never returns a write error.
+	header.WriteString("\r\n")
+	return request{address: source.URL.Host, header: header.Bytes()}
+}
+
+// client has one HTTP/1.1 connection per address and sends one request at a time, on its caller's goroutine.
+type client struct {
+	connections map[string]*connection
+	buffer      []byte
+}
+
+type connection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func newClient() *client {
+	return &client{connections: map[string]*connection{}, buffer: make([]byte, readBufferBytes)}
+}
+
+func (c *client) closeConnections() {
+	for address, conn := range c.connections {
+		_ = conn.Close()
+		delete(c.connections, address)
+	}
+}
+
+// sendRequest passes the body of a 2xx response to consume, which must read all of it.
+func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) error) (err error) {
+	conn := c.connections[r.address]
+	if conn == nil {
+		socket, err := net.DialTimeout("tcp", r.address, requestTimeout)
+		if err != nil {
+			return err
+		}
+		conn = &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 32<<10)}
+		c.connections[r.address] = conn
+	}
+	isReusable := false
+	defer func() {
+		if !isReusable {
+			_ = conn.Close()
+			delete(c.connections, r.address)
+		}
+	}()
+	if err := conn.SetDeadline(time.Now().Add(requestTimeout)); err != nil {
+		return err
+	}
+	if _, err := (&net.Buffers{r.header, body}).WriteTo(conn.Conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(conn.reader, nil) //nolint:bodyclose // The connection owns the body.
+	if err != nil {
+		return err
+	}
+	if response.StatusCode/100 != 2 {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // The status is the error.
+		return fmt.Errorf("%s answered %s: %s", r.address, response.Status, text)
+	}
+	err = consume(response.Body)
+	isReusable = err == nil && !response.Close
+	return err
+}
+
+// fetchReply returns the body of a response that is not file content.
+func (c *client) fetchReply(r request, body []byte) (reply []byte, err error) {
+	err = c.sendRequest(r, body, func(source io.Reader) error {
+		reply, err = io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(source), maxReplyBytes))
+		return err
+	})
+	return reply, err
+}
+
+// checkRead returns errWrongBody unless the response to r is exactly expected.
+func (c *client) checkRead(r request, expected []byte) error {
+	return c.sendRequest(r, nil, func(source io.Reader) error {
+		for {
+			length, err := source.Read(c.buffer)
+			if !bytes.HasPrefix(expected, c.buffer[:length]) {
+				return errWrongBody
+			}
+			expected = expected[length:]
+			switch {
+			case errors.Is(err, io.EOF) && len(expected) > 0:
+				return errWrongBody
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil:
+				return err
+			}
+		}
+	})
+}

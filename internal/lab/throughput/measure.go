@@ -1,0 +1,202 @@
+package throughput
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/load"
+	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+)
+
+const (
+	// maxFileCount is the number of distinct files in a run.
+	maxFileCount   = 16 << 20
+	warmupDuration = time.Second
+)
+
+// contentSource makes file n the bytes at offset n of one random buffer, so checking a body is a plain comparison.
+type contentSource struct {
+	buffer    []byte
+	fileCount atomic.Int64
+}
+
+func newContentSource() *contentSource {
+	source := &contentSource{buffer: make([]byte, maxFileCount+largeFileBytes)}
+	_, _ = cryptorand.Read(source.buffer) // It never returns an error.
+	return source
+}
+
+// storedFile is an acknowledged upload.
+type storedFile struct {
+	content []byte
+	path    string
+	reads   []request
+}
+
+// measurement fills in its Result.
+type measurement struct {
+	Result
+	system   *system
+	endpoint endpoint
+	content  *contentSource
+}
+
+func (m *measurement) uploadNewFile(c *client, size int) (storedFile, error) {
+	fileNumber := int(m.content.fileCount.Add(1))
+	if fileNumber > maxFileCount {
+		return storedFile{}, fmt.Errorf("the run uploaded more than %d files; shorten it", maxFileCount)
+	}
+	content := m.content.buffer[fileNumber : fileNumber+size]
+	path, err := m.endpoint.uploadFile(c, fileNumber, content)
+	return storedFile{content: content, path: path}, err
+}
+
+func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
+	if w.isUpload {
+		return m.measureUploads(ctx, w.fileSize)
+	}
+	options := m.system.options
+	files := make([]storedFile, options.SmallFileCount)
+	if w.fileSize == largeFileBytes {
+		files = make([]storedFile, options.LargeFileCount)
+	}
+	err := m.visitFiles(ctx, files, func(c *client, file *storedFile) (err error) {
+		*file, err = m.uploadNewFile(c, w.fileSize)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.visitFiles(ctx, files, m.checkFile); err != nil {
+		return err
+	}
+	return m.measureRequests(ctx, func(c *client, _ int, random *rand.Rand) error {
+		file := &files[load.SampleZipf(random, len(files), options.ZipfExponent)]
+		return c.checkRead(file.reads[random.IntN(len(file.reads))], file.content)
+	})
+}
+
+// measureUploads reads every acknowledged file back afterwards.
+func (m *measurement) measureUploads(ctx context.Context, size int) error {
+	filesByWorker := make([][]storedFile, m.system.options.ConnectionCount)
+	err := m.measureRequests(ctx, func(c *client, workerIndex int, _ *rand.Rand) error {
+		file, err := m.uploadNewFile(c, size)
+		filesByWorker[workerIndex] = append(filesByWorker[workerIndex], file)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return m.visitFiles(ctx, slices.Concat(filesByWorker...), m.checkFile)
+}
+
+// checkFile sets file.reads, and sends each of them.
+func (m *measurement) checkFile(c *client, file *storedFile) (err error) {
+	file.reads, err = m.endpoint.buildReads(file.path)
+	for _, read := range file.reads {
+		err = errors.Join(err, c.checkRead(read, file.content))
+	}
+	return err
+}
+
+// runWorkers runs work once per connection, and cancels the others after an error.
+func (m *measurement) runWorkers(ctx context.Context, work func(ctx context.Context, c *client, workerIndex int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for workerIndex := range m.system.options.ConnectionCount {
+		group.Go(func() error {
+			c := newClient()
+			defer c.closeConnections()
+			return work(groupContext, c, workerIndex)
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func (m *measurement) visitFiles(ctx context.Context, files []storedFile, visit func(*client, *storedFile) error) error {
+	return m.runWorkers(ctx, func(ctx context.Context, c *client, workerIndex int) error {
+		for index := workerIndex; index < len(files) && ctx.Err() == nil; index += m.system.options.ConnectionCount {
+			if err := visit(c, &files[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// measureRequests repeats send on every connection, and counts the requests that complete within the timed window.
+func (m *measurement) measureRequests(ctx context.Context, send func(c *client, workerIndex int, random *rand.Rand) error) error {
+	options := m.system.options
+	start := time.Now().Add(warmupDuration)
+	end := start.Add(options.Duration)
+	windowContext, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	var observers errgroup.Group
+	var roleUsage usage.Report
+	observers.Go(func() error {
+		time.Sleep(time.Until(start))
+		roleUsage = usage.Measure(windowContext, 2*options.Duration, func() []usage.Process { return m.system.processes })
+		return nil
+	})
+	for role, address := range m.system.debugAddresses {
+		observers.Go(func() error { time.Sleep(time.Until(start)); return m.saveProfile(role, address) })
+	}
+	latenciesByWorker := make([][]time.Duration, options.ConnectionCount)
+	err := m.runWorkers(ctx, func(ctx context.Context, c *client, workerIndex int) error {
+		random := rand.New(rand.NewPCG(uint64(start.UnixNano()), uint64(workerIndex)))
+		var latencies []time.Duration
+		for sent := time.Now(); sent.Before(end) && ctx.Err() == nil; {
+			if err := send(c, workerIndex, random); err != nil {
+				return err
+			}
+			received := time.Now()
+			if received.After(start) && received.Before(end) {
+				latencies = append(latencies, received.Sub(sent))
+			}
+			sent = received
+		}
+		latenciesByWorker[workerIndex] = latencies
+		return nil
+	})
+	cancel()
+	if err := errors.Join(err, observers.Wait()); err != nil {
+		return err
+	}
+	latencies := slices.Concat(latenciesByWorker...)
+	if len(latencies) == 0 {
+		return fmt.Errorf("no request completed within %v", options.Duration)
+	}
+	slices.Sort(latencies)
+	m.RequestsPerSecond = float64(len(latencies)) / options.Duration.Seconds()
+	m.P50Milliseconds, m.P99Milliseconds = 1e3*latencies[len(latencies)/2].Seconds(), 1e3*latencies[len(latencies)*99/100].Seconds()
+	m.CPUMicroseconds = map[string]float64{}
+	for role, u := range roleUsage {
+		m.CPUMicroseconds[role] = 1e6 * u.MeanCores / m.RequestsPerSecond
+	}
+	return nil
+}
+
+func (m *measurement) saveProfile(role, address string) error {
+	options := m.system.options
+	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", address, options.Duration/time.Second))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	if err := errors.Join(err, os.MkdirAll(options.ProfileDirectory, 0o700)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(options.ProfileDirectory, fmt.Sprintf("%s.%s.%s.%s.pprof", m.System, m.API, m.Workload, role)), profile, 0o600)
+}
