@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"sync"
 	"time"
 
@@ -65,8 +66,11 @@ func (s *Sampler) takeSample() error {
 	defer s.mutex.Unlock()
 	sample := Sample{Peer: s.name, Start: getTime(), IsFull: s.copies == nil}
 	statuses, err := peer.Inspect(s.dataDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("inspect %s: %w", s.name, err)
+	if err != nil {
+		// A wiped peer has no directory until it starts.
+		if _, statErr := os.Stat(s.dataDirectory); !errors.Is(statErr, fs.ErrNotExist) {
+			return fmt.Errorf("inspect %s: %w", s.name, err)
+		}
 	}
 	sample.End = getTime()
 	copies := make(map[FileKey]bool, len(statuses))

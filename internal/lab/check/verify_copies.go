@@ -171,8 +171,8 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			continue
 		}
 		// An upload adds holders when too few answer, and its writes to the silent ones may still arrive.
-		if !v.isQuiet(put.start, put.end) && v.mayBeInitial(s, put) {
-			v.report.Paths["copies beyond the target from uploads during faults"]++
+		if wasDelayed := !v.isQuiet(put.start, put.end) || put.end-put.start > stallThreshold; wasDelayed && v.mayBeInitial(s, put) {
+			v.report.Paths["copies beyond the target from uploads that met a fault or a delay"]++
 			continue
 		}
 		start := s.notBefore - repairLatency
@@ -279,6 +279,6 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 // hasOnlyDeadCopies reports whether the file's remaining copies may all belong to dead generations.
 func (v *verifier) hasOnlyDeadCopies(f *fileHistory, o *Operation) bool {
 	return len(f.spans) > 0 && !f.mustBeAbsent(o.Start, o.End) && !slices.ContainsFunc(f.spans, func(s *span) bool {
-		return s.notAfter == maxTime && !(v.wasRestored(s) && len(f.puts) > 1)
+		return s.notAfter == maxTime && (len(f.puts) <= 1 || !v.wasRestored(s))
 	})
 }

@@ -62,7 +62,7 @@ type Workload struct {
 
 // NewWorkload declares the gateways in the history.
 func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
-	w := &Workload{options: options, recorder: recorder, transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	w := &Workload{options: options, recorder: recorder, transport: &http.Transport{MaxIdleConnsPerHost: 128, DisableCompression: true}}
 	for index := range options.Gateways {
 		w.gatewayNames = append(w.gatewayNames, fmt.Sprintf("gateway-%d", index))
 	}
@@ -139,8 +139,12 @@ func (w *Workload) Run(ctx context.Context) {
 		}
 	}
 	// Reads of absent files block while the catalog is down, so reads of stored files have their own workers.
-	startWorkers(readersPerGateway, w.options.ReadRate/8, w.readAnyFile)
-	startWorkers(readersPerGateway, w.options.ReadRate*7/8, w.readStoredFile)
+	startWorkers(readersPerGateway, w.options.ReadRate/10, w.readAnyFile)
+	startWorkers(readersPerGateway, w.options.ReadRate*2/10, w.readStoredFile)
+	// The rest goes to every other gateway, which in a local run are those with a cache.
+	startWorkers(readersPerGateway, w.options.ReadRate*7/10, func(random *rand.Rand, gatewayIndex int) int {
+		return w.readStoredFile(random, gatewayIndex&^1)
+	})
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	for index := 0; sleep(ctx, contendedFileLifetime); index++ {
 		created := w.createFile()
