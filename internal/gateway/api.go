@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,6 +48,8 @@ type Peers interface {
 	Route(peerID uint64) link.Caller
 	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
 	IsLocal(peerID uint64) bool
+	// GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
+	GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool)
 	ListOnlinePeers() []uint64
 }
 

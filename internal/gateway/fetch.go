@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// stripeChunks is the unit that is requested from one holder: 256 KiB.
-	stripeChunks = 4
-
 	// A request to a peer that still answers probes is stalled after overdueFactor times its expected duration plus
 	// overdueDelay for each request so far. It fails after fetchTimeout more.
 	overdueFactor = 4
@@ -39,41 +34,6 @@ type fetcher struct {
 
 func (g *Gateway) newFetcher(file *location) *fetcher {
 	return &fetcher{gateway: g, file: file, cipher: g.key.NewFileCipher(file.id, file.size)}
-}
-
-// fetchSegment stripes chunks, which lie within one aligned segment, over the holders.
-func (f *fetcher) fetchSegment(ctx context.Context, chunks chunkRange) (*segment, error) {
-	result := &segment{chunks: chunks, data: make([]byte, chunks.getPlainLength(f.file.size))}
-	if chunks.countChunks() <= stripeChunks {
-		return result, f.fetchStripe(ctx, chunks, result.data)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for rest := chunks; rest.first < rest.end; {
-		stripe := rest.getPrefix(stripeChunks)
-		rest.first = stripe.end
-		output := result.sliceBytes(stripe.getPlainOffset(), stripe.getPlainLength(f.file.size))
-		group.Go(func() error { return f.fetchStripe(ctx, stripe, output) })
-	}
-	return result, group.Wait()
-}
-
-// fetchStripe fills output with the plaintext of at most stripeChunks chunks.
-func (f *fetcher) fetchStripe(ctx context.Context, chunks chunkRange, output []byte) error {
-	fetch := stripeFetch{fetcher: f, chunks: chunks, output: output, missingChunks: 1<<chunks.countChunks() - 1}
-	err := fetch.run(ctx)
-	if err == nil || !fetch.hasRefusedRange || chunks.countChunks() == 1 {
-		return err
-	}
-	// A peer refuses a whole range for one damaged chunk, so single chunks may still be readable.
-	for index := range chunks.countChunks() {
-		if fetch.missingChunks&(1<<index) != 0 {
-			chunk := chunkRange{chunks.first + index, chunks.first + index + 1}
-			if err := f.fetchStripe(ctx, chunk, sliceChunk(output, index, crypt.ChunkSize)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // sliceChunk returns the chunk of data with an index; it is short or empty where data ends.
@@ -113,9 +73,10 @@ func (f *stripeFetch) run(ctx context.Context) error {
 	scheduler := f.gateway.scheduler
 	scheduler.earnHedgeToken()
 	f.results = make(chan *attempt, 1)
-	if !f.startNextAttempt(ctx) {
+	if len(f.attempts) == 0 {
 		return fmt.Errorf("%w: the file has no holder", ErrUnavailable)
 	}
+	f.sendRequest(ctx, f.attempts[0])
 	timer := time.NewTimer(min(f.attempts[0].duration+scheduler.getTailLatency(), scheduler.getProbeDelay()))
 	defer timer.Stop()
 
@@ -187,13 +148,13 @@ func (f *stripeFetch) advanceAttempts(ctx context.Context) bool {
 // hedgeIfSlow sends one more request if the budget allows it and a healthy holder is likely to be faster.
 func (f *stripeFetch) hedgeIfSlow(ctx context.Context, now time.Time, pending *attempt) {
 	scheduler, elapsed := f.gateway.scheduler, now.Sub(pending.startedAt)
-	if f.hasHedged || elapsed < pending.duration+pending.transferTime/2+scheduler.getTailLatency() {
+	if f.hasHedged || experiment("NOHEDGE", 0) > 0 || elapsed < pending.duration+time.Duration(float64(pending.transferTime)*experiment("HEDGESLACK", 0.5))+scheduler.getTailLatency() {
 		return
 	}
 	if next, ok := f.selectHolder(now); ok && next.tier <= tierUncertain && next.duration < elapsed && scheduler.trySpendHedgeTokens() {
 		f.hasHedged = true
 		f.gateway.metrics.latencyHedges.Inc()
-		f.startAttempt(ctx, now, next)
+		f.sendRequest(ctx, f.reserveHolder(now, next))
 	}
 }
 
@@ -216,27 +177,20 @@ func (f *stripeFetch) mayAskHolder(now time.Time, holderIndex int) bool {
 
 // selectHolder returns the eligible holder of the best tier with the lowest cost.
 func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
-	length, damagedHolders := f.chunks.getSealedLength(f.file.size), f.file.damagedHolders.Load()
 	candidates := make([]estimate, 0, 12)
 	totalServedBytes := 1.0
-	for index, peerID := range f.file.holders {
+	for index := range f.file.holders {
 		if !f.mayAskHolder(now, index) {
 			continue
 		}
-		candidate := f.gateway.scheduler.getPeer(peerID).estimateFetch(now, length)
-		candidate.holderIndex = index
-		if damagedHolders&(1<<index) != 0 {
-			candidate.tier = max(candidate.tier, tierSuspect)
-		} else if index >= f.file.recordedCount {
-			candidate.tier = max(candidate.tier, tierUncertain)
-		}
+		candidate := f.estimateHolder(now, index)
 		totalServedBytes += candidate.servedBytes
 		candidates = append(candidates, candidate)
 	}
 	for _, candidate := range candidates {
 		// A holder that has served more than the others costs up to twice as much. Peers that are always online
 		// serve the most, so this moves reads to the others while those are online.
-		candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
+		candidate.cost *= 1 + experiment("FAIR", 1)*candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {
 			best, ok = candidate, true
 		}
@@ -244,22 +198,38 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 	return best, ok
 }
 
+func (f *stripeFetch) estimateHolder(now time.Time, index int) estimate {
+	holder := f.gateway.scheduler.getPeer(f.file.holders[index]).estimateFetch(now, f.chunks.getSealedLength(f.file.size))
+	holder.holderIndex = index
+	if f.file.damagedHolders.Load()&(1<<index) != 0 {
+		holder.tier = max(holder.tier, tierSuspect)
+	} else if index >= f.file.recordedCount {
+		holder.tier = max(holder.tier, tierUncertain)
+	}
+	return holder
+}
+
 func (f *stripeFetch) startNextAttempt(ctx context.Context) bool {
 	now := time.Now()
 	next, ok := f.selectHolder(now)
 	if ok {
-		f.startAttempt(ctx, now, next)
+		f.sendRequest(ctx, f.reserveHolder(now, next))
 	}
 	return ok
 }
 
-func (f *stripeFetch) startAttempt(ctx context.Context, now time.Time, holder estimate) {
-	started := &attempt{estimate: holder, startedAt: now}
-	f.attempts = append(f.attempts, started)
+// reserveHolder adds the stripe to a holder's load. The caller must pass the result to sendRequest.
+func (f *stripeFetch) reserveHolder(now time.Time, holder estimate) *attempt {
+	reserved := &attempt{estimate: holder, startedAt: now}
+	f.attempts = append(f.attempts, reserved)
+	holder.peer.addOutstandingBytes(f.chunks.getSealedLength(f.file.size))
+	return reserved
+}
+
+func (f *stripeFetch) sendRequest(ctx context.Context, started *attempt) {
 	request := &wire.ReadRequest{
 		VolumeId: f.file.volumeID, FileId: f.file.id[:], Offset: f.chunks.getSealedOffset(), Length: f.chunks.getSealedLength(f.file.size),
 	}
-	holder.peer.addOutstandingBytes(request.Length)
 	g, results := f.gateway, f.results
 	g.startGoroutine(func() {
 		g.runAttempt(ctx, started, request)

@@ -230,6 +230,8 @@ func newMockCluster(peerCount int) *mockCluster {
 func (c *mockCluster) Route(peerID uint64) link.Caller { return c.peers[peerID-1] }
 func (c *mockCluster) IsLocal(uint64) bool             { return true }
 
+func (c *mockCluster) GetIdleTime(uint64) (time.Duration, bool) { return 0, false }
+
 func (c *mockCluster) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence) {
 	if c.peers[peerID-1].isOffline.Load() {
 		return presence.Offline, nil

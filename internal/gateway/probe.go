@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -37,17 +38,33 @@ func (p *peerState) checkSilence(now, startedAt time.Time) time.Duration {
 	if now.Sub(startedAt) >= p.scheduler.getProbeDelay() {
 		p.probeIfQuiet(now)
 	}
+	return min(p.getSilence(now), now.Sub(startedAt))
+}
+
+// getSilence returns for how long probes have gone unanswered, or 0 if none has.
+func (p *peerState) getSilence(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.silentSince.IsZero() {
 		return 0
 	}
-	return min(now.Sub(p.silentSince), now.Sub(startedAt))
+	return max(now.Sub(p.silentSince), 1)
+}
+
+func (p *peerState) isOffline() bool {
+	state, _ := p.scheduler.gateway.peers.GetPeer(p.id)
+	return state == presence.Offline
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
 // that has vanished.
 func (p *peerState) probeIfQuiet(now time.Time) {
+	g := p.scheduler.gateway
+	if idleTime, ok := g.peers.GetIdleTime(p.id); ok && idleTime < p.scheduler.getProbeDelay() && experiment("ALWAYSPROBE", 0) == 0 {
+		// Bytes are arriving on this gateway's own link, which proves as much as an answer.
+		p.recordResult(now.Add(-idleTime), nil)
+		return
+	}
 	p.mutex.Lock()
 	shouldProbe := !p.isProbing && now.Sub(p.answeredAt) >= p.scheduler.getProbeDelay() &&
 		(p.silentSince.IsZero() || now.Sub(p.probedAt) >= reprobeInterval)
@@ -61,8 +78,8 @@ func (p *peerState) probeIfQuiet(now time.Time) {
 	if !shouldProbe {
 		return
 	}
-	g := p.scheduler.gateway
 	g.metrics.probes.Inc()
+	p.scheduler.latePeers.addPeer(p)
 	g.startGoroutine(func() {
 		ctx, cancel := context.WithTimeout(g.ctx, probeTimeout)
 		defer cancel()

@@ -11,7 +11,7 @@ import (
 const (
 	maxQueuedReports = 16384
 	// reportInterval is the least time between a shard's batches; each batch costs the leader a Raft entry.
-	reportInterval      = 20 * time.Millisecond
+	reportInterval      = 200 * time.Millisecond
 	reportRetryInterval = 500 * time.Millisecond
 	maxReportAttempts   = 3
 	maxReportBatch      = 1024

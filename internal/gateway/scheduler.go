@@ -51,7 +51,7 @@ const (
 	corruptionPenalty = 30 * time.Second
 
 	// A guarded call is checked every guardInterval, and fails once its peer is silent for silenceTimeout.
-	guardInterval  = 200 * time.Millisecond
+	guardInterval  = 50 * time.Millisecond
 	silenceTimeout = 3 * time.Second
 )
 
@@ -75,6 +75,7 @@ type scheduler struct {
 	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
 	fetchTail, probeTail tailEstimator
 	hedgeTokens          atomic.Int64
+	latePeers            latePeerSet
 }
 
 func newScheduler(g *Gateway) *scheduler {
@@ -108,6 +109,7 @@ func (e *tailEstimator) getLatency() time.Duration { return time.Duration(e.nano
 
 // addSample may lose a concurrent update, which only skips a sample.
 func (e *tailEstimator) addSample(sample time.Duration) {
+	tailQuantile := experiment("QUANTILE", tailQuantile)
 	tail, factor := e.getLatency(), 1-tailStep*(1-tailQuantile)
 	if sample > tail {
 		factor = 1 + tailStep*tailQuantile
@@ -122,7 +124,7 @@ func (s *scheduler) earnHedgeToken() {
 }
 
 func (s *scheduler) trySpendHedgeTokens() bool {
-	tokens := s.hedgeTokens.Load()
+	tokens, hedgeCost := s.hedgeTokens.Load(), int64(experiment("HEDGECOST", hedgeCost))
 	return tokens >= hedgeCost && s.hedgeTokens.CompareAndSwap(tokens, tokens-hedgeCost)
 }
 
@@ -157,6 +159,8 @@ type estimate struct {
 	loadBytes              int64
 	transferTime, duration time.Duration
 	cost, servedBytes      float64
+	// secondsPerByte is 0 while the uplink is unknown.
+	secondsPerByte float64
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -175,7 +179,7 @@ func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
 	age := now.Sub(p.measuredAt).Seconds()
 	freshness := 1 / (1 + max(age, 0)/estimateLifetime.Seconds())
 	secondsPerByte := max(declaredSecondsPerByte, p.secondsPerByte*freshness)
-	result := estimate{peer: p, loadBytes: p.outstandingBytes + length, servedBytes: p.decayServedBytes(age)}
+	result := estimate{peer: p, loadBytes: p.outstandingBytes + length, servedBytes: p.decayServedBytes(age), secondsPerByte: secondsPerByte}
 	if secondsPerByte > 0 {
 		// The reported queue includes this gateway's requests, and has drained since the report.
 		remainingBytes := max(float64(p.reportedQueueBytes)-age/secondsPerByte, 0)

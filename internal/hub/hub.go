@@ -200,6 +200,15 @@ func (h *Hub) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence) {
 // IsLocal returns whether the peer is online on this gateway.
 func (h *Hub) IsLocal(peerID uint64) bool { return h.getLocalPresence(peerID).GetOnline() }
 
+// GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
+func (h *Hub) GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool) {
+	s := h.getSession(peerID)
+	if s == nil {
+		return 0, false
+	}
+	return s.conn.GetIdleTime(), true
+}
+
 // ListLocalPeers returns the IDs of the peers that are online on this gateway, in ascending order.
 func (h *Hub) ListLocalPeers() []uint64 { return h.appendLocalPeers(nil) }
 

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 )
@@ -16,6 +17,8 @@ const (
 	// scanSize is the read length of scrubbing and compaction.
 	scanSize = 4 * chunkSize
 )
+
+var extentBuffers = sync.Pool{New: func() any { return new([checksumSize + chunkSize]byte) }}
 
 func countChunks(size int64) int64 { return (size + chunkSize - 1) / chunkSize }
 
@@ -38,6 +41,12 @@ func (r *record) computeChecksums(data []byte, offset int64) []byte {
 
 // writeChunks stores whole chunks that start at offset within the file.
 func (r *record) writeChunks(file io.WriterAt, data []byte, offset int64) error {
+	if int64(len(data)) == r.size && r.size <= chunkSize {
+		// The table and the data are adjacent, and a copy of one chunk costs less than a second write.
+		buffer := extentBuffers.Get().(*[checksumSize + chunkSize]byte)
+		defer extentBuffers.Put(buffer)
+		return writeAt(file, append(append(buffer[:0], r.computeChecksums(data, offset)...), data...), r.offset)
+	}
 	if err := writeAt(file, r.computeChecksums(data, offset), r.offset+offset/chunkSize*checksumSize); err != nil {
 		return err
 	}

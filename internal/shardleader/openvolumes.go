@@ -21,6 +21,8 @@ const (
 	busyVolumeBytes = 4 << 20
 	busyVolumeFiles = 64
 	maxOpenVolumes  = 256
+	// maxSelectionAttempts bounds the holder sets that are drawn to find one without a late peer.
+	maxSelectionAttempts = 3
 )
 
 // openVolume is a volume that takes new files. A new leader opens new volumes, so closing one needs no command.
@@ -31,6 +33,8 @@ type openVolume struct {
 	fileCount int
 	// onlineCount is the number of peers that were online when the holders were chosen.
 	onlineCount int
+	// lateCount is the number of holders that were late when they were chosen. One more closes the volume.
+	lateCount int
 	// pendingBytes maps the IDs of the files being uploaded to their sizes.
 	pendingBytes      map[string]int64
 	totalPendingBytes int64
@@ -57,7 +61,8 @@ func (l *Leader) isUsable(table *roster.Table, volume *openVolume) bool {
 }
 
 // reserveVolume returns the volume for a new file.
-func (l *Leader) reserveVolume(table *roster.Table, fileID []byte, sealedSize int64) (*openVolume, error) {
+func (l *Leader) reserveVolume(table *roster.Table, request *wire.BeginUploadRequest) (*openVolume, error) {
+	fileID, sealedSize := request.FileId, request.SealedSize
 	storedBytes := l.status.Load().SealedBytes * int64(l.Settings.ShardCount)
 	limit := min(l.Settings.MaxVolumeBytes, max(minVolumeLimit, storedBytes/int64(volumesPerPeer*len(table.Peers)+1)))
 	var volume *openVolume
@@ -65,14 +70,14 @@ func (l *Leader) reserveVolume(table *roster.Table, fileID []byte, sealedSize in
 		volume = slices.MinFunc(l.openVolumes, func(left, right *openVolume) int {
 			return int(left.totalPendingBytes - right.totalPendingBytes)
 		})
-		if !l.isUsable(table, volume) {
+		if !l.isUsable(table, volume) || countCommon(volume.peerIDs, request.LatePeerIds) > volume.lateCount {
 			l.closeVolume(volume.id)
 			volume = nil
 		}
 	}
 	if volume == nil || volume.isBusy() && len(l.openVolumes) < maxOpenVolumes {
 		var err error
-		if volume, err = l.createVolume(table, max(limit, sealedSize)); err != nil {
+		if volume, err = l.createVolume(table, max(limit, sealedSize), request.LatePeerIds); err != nil {
 			return nil, err
 		}
 	}
@@ -86,25 +91,40 @@ func (l *Leader) reserveVolume(table *roster.Table, fileID []byte, sealedSize in
 	return volume, nil
 }
 
-func (l *Leader) createVolume(table *roster.Table, expectedBytes int64) (*openVolume, error) {
+func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
 	meta := l.Shard.GetMeta()
 	if l.nextVolumeCounter > wire.MaxVolumeCounter {
 		return nil, link.Errorf(link.CodeUnavailable, "shard %d has used all of its %d volume IDs", meta.Shard, wire.MaxVolumeCounter)
-	}
-	indexes, err := l.planner.SelectHolders(expectedBytes)
-	if err != nil {
-		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 	}
 	volume := &openVolume{
 		id:          wire.MakeVolumeID(meta.Shard, meta.Epoch, l.nextVolumeCounter),
 		onlineCount: table.Population.CountOnline(), pendingBytes: map[string]int64{},
 	}
-	for _, index := range indexes {
-		volume.peerIDs = append(volume.peerIDs, table.Peers[index].ID)
+	for attempt := 0; attempt == 0 || attempt < maxSelectionAttempts && volume.lateCount > 0; attempt++ {
+		indexes, err := l.planner.SelectHolders(expectedBytes)
+		if err != nil {
+			return nil, link.Errorf(link.CodeUnavailable, "%v", err)
+		}
+		var peerIDs []uint64
+		for _, index := range indexes {
+			peerIDs = append(peerIDs, table.Peers[index].ID)
+		}
+		if lateCount := countCommon(peerIDs, latePeerIDs); attempt == 0 || lateCount < volume.lateCount {
+			volume.peerIDs, volume.lateCount = peerIDs, lateCount
+		}
 	}
 	l.nextVolumeCounter++
 	l.openVolumes = append(l.openVolumes, volume)
 	return volume, nil
+}
+
+func countCommon(peerIDs, otherPeerIDs []uint64) (count int) {
+	for _, peerID := range peerIDs {
+		if slices.Contains(otherPeerIDs, peerID) {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Leader) findOpenVolume(volumeID uint64) *openVolume {

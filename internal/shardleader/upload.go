@@ -63,7 +63,7 @@ func (l *Leader) isPublished(file *catalogpb.FileRecord) bool {
 func (l *Leader) commitIntent(ctx context.Context, request *wire.BeginUploadRequest) (*catalogpb.FileRecord, error) {
 	var volume *openVolume
 	var err error
-	l.plan(func(table *roster.Table) { volume, err = l.reserveVolume(table, request.FileId, request.SealedSize) })
+	l.plan(func(table *roster.Table) { volume, err = l.reserveVolume(table, request) })
 	if err != nil {
 		return nil, err
 	}

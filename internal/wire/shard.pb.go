@@ -234,6 +234,8 @@ type BeginUploadRequest struct {
 	FileId        []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	SealedSize    int64                  `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	FailedPeerIds []uint64               `protobuf:"fixed64,4,rep,packed,name=failed_peer_ids,json=failedPeerIds,proto3" json:"failed_peer_ids,omitempty"`
+	// Peers that do not answer the gateway. A new file avoids their volumes if it can.
+	LatePeerIds   []uint64 `protobuf:"fixed64,5,rep,packed,name=late_peer_ids,json=latePeerIds,proto3" json:"late_peer_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *BeginUploadRequest) GetSealedSize() int64 {
 func (x *BeginUploadRequest) GetFailedPeerIds() []uint64 {
 	if x != nil {
 		return x.FailedPeerIds
+	}
+	return nil
+}
+
+func (x *BeginUploadRequest) GetLatePeerIds() []uint64 {
+	if x != nil {
+		return x.LatePeerIds
 	}
 	return nil
 }
@@ -1408,13 +1417,14 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x19\n" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12$\n" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
-	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\"\x8c\x01\n" +
+	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\"\xb0\x01\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
 	"sealedSize\x12&\n" +
-	"\x0ffailed_peer_ids\x18\x04 \x03(\x06R\rfailedPeerIds\"\xe3\x01\n" +
+	"\x0ffailed_peer_ids\x18\x04 \x03(\x06R\rfailedPeerIds\x12\"\n" +
+	"\rlate_peer_ids\x18\x05 \x03(\x06R\vlatePeerIds\"\xe3\x01\n" +
 	"\x13BeginUploadResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
