@@ -44,3 +44,10 @@ copies against a limit of 5 for 21 s after expired holders returned: each delete
 verification, and doubled the retry delay. A holder with a pending removal was not even considered. Rejoining now takes each
 step from the current volume, verifies once for all returning holders, and needs no version for an expired holder, on which no
 upload can rely.
+
+## Wrong guess: a holder is dropped whole
+
+Repair copies only the files below floor, so a volume's files can have different holders. The checker found a returning holder
+that one file needed for its third group. That kept all its other files at 6 copies against a limit of 5, for good. Copying the
+needy file first would break the floor rule, and dropping another holder is not allowed. The holder now loses just the files that
+are over the limit. Their tombstones are marked, so that `recover` does not take them for deletes.

@@ -49,7 +49,7 @@ func TestStoreMatchesModelAcrossPowerLoss(t *testing.T) {
 		for i := range rapid.SampledFrom([]int{0, getBlockCapacity(0) - 3}).Draw(t, "padding") {
 			padding = append(padding, makeFile(100+i, 1000, 16).getEntry())
 		}
-		f.expectCode(f.Remove(testVolume, padding), link.CodeOK)
+		f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: testVolume, Files: padding}), link.CodeOK)
 		for step := range rapid.IntRange(1, 25).Draw(t, "steps") {
 			before := expected
 			expected.files = maps.Clone(before.files)

@@ -157,7 +157,7 @@ func (f *fixture) stageFiles(placement uint32, files ...testFile) {
 }
 
 func (f *fixture) removeFile(file testFile) error {
-	return f.Remove(f.volumeID, []*wire.FileEntry{file.getEntry()})
+	return f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID, Files: []*wire.FileEntry{file.getEntry()}})
 }
 
 func (f *fixture) readRange(file testFile, offset, length int) ([]byte, error) {

@@ -128,7 +128,9 @@ func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResp
 	if err != nil {
 		return nil, err
 	}
-	entries = slices.DeleteFunc(entries, func(e record) bool { return e.generation <= afterGeneration || e.kind == kindDamaged })
+	entries = slices.DeleteFunc(entries, func(e record) bool {
+		return e.generation <= afterGeneration || e.kind == kindDamaged || e.kind == kindRemoved && e.size == surplusTombstoneSize
+	})
 	slices.SortFunc(entries, func(left, right record) int { return cmp.Compare(left.generation, right.generation) })
 	response.More = len(entries) > listPageSize
 	for _, entry := range entries[:min(len(entries), listPageSize)] {

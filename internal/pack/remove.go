@@ -7,13 +7,20 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// surplusTombstoneSize, which no encrypted file has, marks the tombstone of a copy whose file was not deleted.
+const surplusTombstoneSize = 1
+
 // Remove durably removes each file's generations up to the given one, and refuses later appends of them.
 // Staged copies of those generations are removed at activation.
-func (s *Store) Remove(volumeID uint64, files []*wire.FileEntry) (err error) {
+func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
+	volumeID, files := request.VolumeId, request.Files
 	tombstones := make([]record, len(files))
 	for i, file := range files {
 		if tombstones[i], err = parseFileEntry(file, kindRemoved); err != nil {
 			return err
+		}
+		if request.Surplus {
+			tombstones[i].size = surplusTombstoneSize
 		}
 	}
 	if len(files) == 0 {

@@ -135,7 +135,7 @@ func TestListFilesPagesAndLocateSkipsTombstones(t *testing.T) {
 	for i := 1; i <= listPageSize+1; i++ {
 		removed = append(removed, makeFile(i, uint64(i), 16).getEntry())
 	}
-	f.expectCode(f.Remove(testVolume, removed), link.CodeOK)
+	f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: testVolume, Files: removed}), link.CodeOK)
 	f.storeFiles(kept)
 	f.losePower(1)
 	first, _ := f.ListFiles(testVolume, 0)

@@ -20,7 +20,7 @@ func (d *daemon) newMux() *link.Mux {
 	wire.Read.HandleWithPayload(mux, d.handleRead)
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
-		return nil, d.store.Remove(request.VolumeId, request.Files)
+		return nil, d.store.Remove(request)
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
 		return d.store.Activate(request.VolumeId, request.Placement)

@@ -40,28 +40,64 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		if holder == nil || holder.Dropping || holder.State != catalog.HolderExpired {
 			return nil
 		}
-		copies := volume.ListCopies(holder)
-		switch unverified := copies.Union(holder.Corrupt).Subtract(*verified); {
+		droppable, isWholeHolder := l.listDroppable(volume, holder)
+		switch unverified := droppable.Subtract(*verified); {
 		case hasSlot && !holder.Unremoved.IsEmpty():
 			err = l.removeDeadFiles(ctx, volume, holder)
 		case hasSlot:
 			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_READMIT)
-		case !l.isSpreadElsewhere(volume, copies):
-			return fmt.Errorf("the other holders of volume %016x span fewer than %d churn groups", volumeID, wire.AcknowledgementGroups)
 		case !unverified.IsEmpty():
 			if err = l.verifyElsewhere(ctx, volume, holder, unverified); err == nil {
 				*verified = verified.Union(unverified)
 			}
-		case !copies.Subtract(l.listOnlineCopies(volume)).IsEmpty():
-			return fmt.Errorf("the verified holders of volume %016x went offline", volumeID)
-		default:
+		case isWholeHolder:
 			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+		case !droppable.IsEmpty():
+			err = l.evictFiles(ctx, volume, holder, droppable)
+		default:
+			return fmt.Errorf("the other holders of some files of volume %016x are offline or span fewer than %d churn groups",
+				volumeID, wire.AcknowledgementGroups)
 		}
 		if err != nil && link.GetCode(err) != link.CodeConflict {
 			return err
 		}
 	}
 	return fmt.Errorf("volume %016x kept changing while placement %d rejoined", volumeID, placement)
+}
+
+// listDroppable returns the copies that a holder without a slot may lose once they are verified elsewhere: all of them
+// if no file needs the holder, and otherwise those that are over the limit and do not need it.
+func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (files seqset.Set, isWholeHolder bool) {
+	copies, online := volume.ListCopies(holder), l.listOnlineCopies(volume)
+	safe := copies.Intersect(online).Intersect(l.listSpreadFiles(volume))
+	if safe == copies && holder.Corrupt.Subtract(online).IsEmpty() {
+		return copies.Union(holder.Corrupt), true
+	}
+	counted := computeCoverage(volume, func(other *catalog.Holder) seqset.Set {
+		if peer := l.Roster.GetPeer(other.PeerID); !isCounted(other, &peer) {
+			return ""
+		}
+		return volume.ListCopies(other)
+	})
+	return safe.Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
+}
+
+// evictFiles drops some of a holder's copies. The catalog stops relying on them first; if the order is then lost, the
+// holder's next inventory lists them again.
+func (l *Leader) evictFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set) error {
+	files, batch, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
+	if err != nil {
+		return err
+	}
+	update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Lost: []byte(batch)}
+	if err := l.updateHolder(ctx, update); err != nil {
+		return err
+	}
+	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: true})
+	// The record is wrong if the order failed, or if a concurrent inventory restored the copies.
+	return errors.Join(err, l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}))
 }
 
 // listOnlineCopies returns the files that an online, active holder has.
@@ -74,8 +110,8 @@ func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
 	return copies
 }
 
-// isSpreadElsewhere reports whether each of the files is on active, unexpired holders in three churn groups.
-func (l *Leader) isSpreadElsewhere(volume *catalog.Volume, files seqset.Set) bool {
+// listSpreadFiles returns the files that are on active, unexpired holders in three churn groups.
+func (l *Leader) listSpreadFiles(volume *catalog.Volume) seqset.Set {
 	copiesByGroup := map[int32]seqset.Set{}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
@@ -89,7 +125,7 @@ func (l *Leader) isSpreadElsewhere(volume *catalog.Volume, files seqset.Set) boo
 	for _, copies := range copiesByGroup {
 		groups.add(copies)
 	}
-	return groups.listBelow(wire.AcknowledgementGroups).Intersect(files).IsEmpty()
+	return groups.listAtLeast(wire.AcknowledgementGroups)
 }
 
 // verifyElsewhere reads and verifies files on the online, active holders other than the given one.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
 func TestReturningHoldersAreDroppedWhileTheVolumeChanges(t *testing.T) {
@@ -25,5 +27,32 @@ func TestReturningHoldersAreDroppedWhileTheVolumeChanges(t *testing.T) {
 		if len(copies) != 3 || slices.ContainsFunc(copies, func(peerID uint64) bool { return slices.Contains(expired, peerID) }) {
 			s.t.Fatalf("copies are on %v; expected 3, and none on the returning holders %v", copies, expired)
 		}
+	})
+}
+
+func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		files := s.uploadFiles(3, smallFileSize)
+		returning := s.listReadableCopies(files[0])[0]
+		s.setOnline(false, returning)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, files...)
+
+		// One holder loses the last file and refuses writes, so that file needs the returning copy for its third group.
+		needy := files[2]
+		s.editPeers(func(peer *mockPeer) {
+			pack := peer.getPack(needy.volumeID)
+			pack.files, pack.removed = pack.files.Subtract(seqset.Of(needy.generation)), seqset.Of(needy.generation)
+			peer.inventoryVersion++
+		}, s.listReadableCopies(needy)[0])
+		time.Sleep(policyHour)
+		s.setOnline(true, returning)
+		time.Sleep(policyHour)
+		for _, file := range files {
+			if copies := s.listDiskCopies(file); len(copies) != 3 || slices.Contains(copies, returning) != (file == needy) {
+				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep only generation %d", file.generation, copies, returning, needy.generation)
+			}
+		}
+		s.requireAccurateCatalog(files...)
 	})
 }

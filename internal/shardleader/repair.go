@@ -139,7 +139,8 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	volume, work := state.volume, state.work
 	job := &copyJob{volumeID: volume.ID, files: work.belowFloor, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
 	if holder := volume.FindPeer(destinationID); holder != nil {
-		if !holder.IsWritable() {
+		// The running cleanup may be dropping a holder that has no copies on record.
+		if !holder.IsWritable() || work.cleanup.isRunning() && holder.Missing == volume.Live {
 			return false
 		}
 		job.files, job.destination = job.files.Intersect(holder.Missing), *holder

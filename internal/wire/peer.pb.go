@@ -821,9 +821,11 @@ func (x *AppendResponse) GetComplete() bool {
 
 // RemoveRequest durably removes each file's generations up to the given one, and refuses later appends of them.
 type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Files         []*FileEntry           `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Files    []*FileEntry           `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// True when the files still exist and only these copies are over the limit. They are not listed as removed files.
+	Surplus       bool `protobuf:"varint,3,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *RemoveRequest) GetFiles() []*FileEntry {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *RemoveRequest) GetSurplus() bool {
+	if x != nil {
+		return x.Surplus
+	}
+	return false
 }
 
 // PlacementRequest names one placement of a volume on a peer: to activate, to discard while staged, or to drop.
@@ -1396,10 +1405,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\\\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"v\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
-	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\"M\n" +
+	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
+	"\asurplus\x18\x03 \x01(\bR\asurplus\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\"(\n" +
