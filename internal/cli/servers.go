@@ -164,6 +164,7 @@ func newGatewayCommand() *cobra.Command {
 	server.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7400", "host:port of the HTTP API")
+	flags.StringVar(&config.S3Address, "s3-address", "", "host:port of the S3 endpoint; without it, there is none")
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
 	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the content cache; 0 disables it")

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/hub"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -50,6 +52,8 @@ type Config struct {
 	// AdvertiseAddress is the host:port that they dial, and the gateway's identity. The default is LinkAddress.
 	AdvertiseAddress string
 	HTTPAddress      string
+	// S3Address, if not empty, is the listen address of the S3 endpoint.
+	S3Address string
 	// TLSCertificateFile and TLSKeyFile, in PEM format, enable HTTPS. Replaced files take effect within a minute.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -66,6 +70,7 @@ type daemon struct {
 	config    Config
 	keyring   *auth.Keyring
 	peers     *hub.Hub
+	names     *names.Store
 	cluster   *clusterclient.Client
 	dashboard *dashboard.Dashboard
 	// directoryChanges has an element when the directory changed since keepRegistered last read it.
@@ -123,6 +128,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer files.Close()
 	files.RegisterHandlers(mux)
+	d.names = names.New(names.Config{Key: config.Cluster.Key, Files: files, Cluster: d.cluster, Logger: config.Logger})
+	defer d.names.Close()
 	server := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
 		MaxFileBytes: config.MaxFileBytes, PublicRead: config.PublicRead, Logger: config.Logger,
@@ -132,11 +139,22 @@ func Run(ctx context.Context, config Config) error {
 	d.dashboard = d.newDashboard(pool)
 	metrics.MustRegister(d.dashboard)
 	server.Handler = d.dashboard.Wrap(server.Handler)
-	return d.serve(ctx, server, httpListener, linkListener)
+	endpoints := []endpoint{{server, httpListener}}
+	if config.S3Address != "" {
+		s3, err := d.listenS3(files, metrics)
+		if err != nil {
+			return err
+		}
+		defer s3.listener.Close()
+		s3.server.TLSConfig = tlsConfig.Clone()
+		endpoints = append(endpoints, s3)
+	}
+	return d.serve(ctx, endpoints, linkListener)
 }
 
-func (d *daemon) serve(ctx context.Context, server *http.Server, httpListener, linkListener net.Listener) error {
-	d.config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "link_address", d.config.AdvertiseAddress)
+func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener net.Listener) error {
+	d.config.Logger.Info("gateway listening", "http_address", endpoints[0].listener.Addr().String(), "s3_address", d.config.S3Address,
+		"link_address", d.config.AdvertiseAddress)
 	group, ctx := errgroup.WithContext(ctx)
 	// Draining requests need the peers, so the hub stops after the HTTP server.
 	hubContext, stopHub := context.WithCancel(context.WithoutCancel(ctx))
@@ -146,17 +164,25 @@ func (d *daemon) serve(ctx context.Context, server *http.Server, httpListener, l
 		}
 		return nil
 	})
-	group.Go(func() error { return serveHTTP(server, httpListener) })
+	for _, current := range endpoints {
+		group.Go(func() error { return serveHTTP(current.server, current.listener) })
+	}
 	group.Go(func() error { d.keepRegistered(ctx); return nil })
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)
 	defer cancel()
-	if server.Shutdown(drainContext) != nil {
-		d.config.Logger.Warn("closing connections with unfinished requests", "drain_timeout", drainTimeout)
-		_ = server.Close() // It reports only errors of listeners, which Shutdown has closed.
+	var draining sync.WaitGroup
+	for _, current := range endpoints {
+		draining.Go(func() {
+			if current.server.Shutdown(drainContext) != nil {
+				d.config.Logger.Warn("closing connections with unfinished requests", "drain_timeout", drainTimeout)
+				_ = current.server.Close() // It reports only errors of listeners, which Shutdown has closed.
+			}
+		})
 	}
+	draining.Wait()
 	stopHub()
 	return group.Wait()
 }

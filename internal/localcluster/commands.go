@@ -39,9 +39,9 @@ func (c *Cluster) defineNodes() error {
 		c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...).isDeferred = peer.Stopped
 	}
 	clusterFileFlag := "--cluster-file=" + c.getClusterFilePath()
-	httpAddresses := c.layout.listHTTPAddresses()
+	httpAddresses, s3Addresses := c.layout.listHTTPAddresses(), c.layout.listS3Addresses()
 	for index, address := range c.layout.listGatewayAddresses() {
-		flags := []string{clusterFileFlag, "--link-address=" + address, "--http-address=" + httpAddresses[index]}
+		flags := []string{clusterFileFlag, "--link-address=" + address, "--http-address=" + httpAddresses[index], "--s3-address=" + s3Addresses[index]}
 		if c.options.GatewayCacheBytes != 0 {
 			flags = append(flags, fmt.Sprintf("--cache-bytes=%d", max(c.options.GatewayCacheBytes, 0)))
 		}

@@ -203,6 +203,8 @@ func (l *layout) listAddresses(firstOffset, count, stride int) []string {
 
 func (l *layout) listHTTPAddresses() []string { return l.listAddresses(0, l.GatewayCount, 2) }
 
+func (l *layout) listS3Addresses() []string { return l.listAddresses(1, l.GatewayCount, 2) }
+
 func (l *layout) listGatewayAddresses() []string {
 	return l.listAddresses(2*l.GatewayCount, l.GatewayCount, 1)
 }

@@ -70,7 +70,7 @@ func (c *Cluster) Manifest() Manifest {
 	manifest := Manifest{
 		Gateways:    c.listGatewayURLs(),
 		Token:       c.authority.DeriveToken(accessKey),
-		S3:          S3Access{Endpoints: []string{}, AccessKey: accessKey, SecretKey: c.authority.DeriveSecretKey(accessKey)},
+		S3:          S3Access{Endpoints: convertToURLs(c.layout.listS3Addresses()), AccessKey: accessKey, SecretKey: c.authority.DeriveSecretKey(accessKey)},
 		ClusterFile: c.getClusterFilePath(),
 	}
 	for _, node := range c.nodes {
@@ -96,8 +96,9 @@ func (c *Cluster) WriteManifest() error {
 	return writeJSON(c.GetManifestPath(), c.Manifest())
 }
 
-func (c *Cluster) listGatewayURLs() []string {
-	urls := c.layout.listHTTPAddresses()
+func (c *Cluster) listGatewayURLs() []string { return convertToURLs(c.layout.listHTTPAddresses()) }
+
+func convertToURLs(urls []string) []string {
 	for index := range urls {
 		urls[index] = "http://" + urls[index]
 	}

@@ -1,0 +1,307 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// minPartBytes applies to every part but the last.
+const minPartBytes = 5 << 20
+
+// uploadName identifies a multipart upload in a response.
+type uploadName struct {
+	Bucket   string
+	Key      *exactText
+	UploadID string `xml:"UploadId,omitempty"`
+}
+
+func (e *exchange) makeUploadName(uploadID string) uploadName {
+	return uploadName{e.name.Bucket, newExactText(e.name.Key), uploadID}
+}
+
+func (e *exchange) getUploadID() string { return strings.ToValidUTF8(e.query.Get("uploadId"), "?") }
+
+func (e *exchange) parsePartNumber() (int, error) {
+	partNumber, err := e.parseCount("partNumber", 0)
+	if err == nil && (partNumber < 1 || partNumber > names.MaxPartNumber) {
+		err = newError(codeInvalidArgument, "partNumber is %d; expected 1 to %d", partNumber, names.MaxPartNumber)
+	}
+	return partNumber, err
+}
+
+func parseUploadChecksum(header http.Header) (*wire.ObjectChecksum, error) {
+	algorithm, err := parseAlgorithm(header.Get("X-Amz-Checksum-Algorithm"))
+	if algorithm == "" {
+		return nil, err
+	}
+	checksum := &wire.ObjectChecksum{Algorithm: algorithm, IsComposite: algorithm != "CRC64NVME"}
+	switch checksumType := strings.ToUpper(header.Get("X-Amz-Checksum-Type")); checksumType {
+	case "":
+	case "COMPOSITE", "FULL_OBJECT":
+		checksum.IsComposite = checksumType == "COMPOSITE"
+	default:
+		return nil, newError(codeInvalidRequest, "x-amz-checksum-type is %.40q; expected COMPOSITE or FULL_OBJECT", checksumType)
+	}
+	return checksum, nil
+}
+
+func (h *Handler) createUpload(e *exchange) error {
+	headers, headersErr := parseStoredHeaders(e.request.Header)
+	checksum, checksumErr := parseUploadChecksum(e.request.Header)
+	if err := cmp.Or(headersErr, checksumErr); err != nil {
+		return err
+	}
+	uploadID, err := h.Names.CreateUpload(e.ctx, e.name, headers, checksum)
+	if err != nil {
+		return err
+	}
+	if checksum != nil {
+		e.writer.Header().Set("X-Amz-Checksum-Algorithm", checksum.Algorithm)
+		e.writer.Header().Set("X-Amz-Checksum-Type", getChecksumType(checksum))
+	}
+	return e.writeXML("InitiateMultipartUploadResult", e.makeUploadName(uploadID))
+}
+
+// preparePart returns the part's number and the upload's checksum algorithm.
+func (h *Handler) preparePart(e *exchange) (partNumber int, algorithm string, err error) {
+	if partNumber, err = e.parsePartNumber(); err != nil {
+		return 0, "", err
+	}
+	upload, err := h.Names.StatUpload(e.ctx, e.name, e.getUploadID())
+	return partNumber, upload.GetChecksum().GetAlgorithm(), err
+}
+
+func (h *Handler) uploadPart(e *exchange) error {
+	partNumber, algorithm, err := h.preparePart(e)
+	if err != nil {
+		return err
+	}
+	body, attributes, err := h.receiveBody(e, algorithm)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	part, err := h.Names.PutPart(e.ctx, e.name, e.getUploadID(), partNumber, body, attributes)
+	if err != nil {
+		return err
+	}
+	return e.writeStored(part)
+}
+
+func (h *Handler) copyPart(e *exchange) error {
+	source, sourceErr := parseCopySource(e.request.Header)
+	partNumber, algorithm, err := h.preparePart(e)
+	if err := cmp.Or(sourceErr, err); err != nil {
+		return err
+	}
+	var part *names.Object
+	if err := e.runWithKeepalive(func() error {
+		return h.Names.Visit(e.ctx, source, func(object *names.Object) error {
+			slice, err := h.sliceSource(e, object, algorithm)
+			if err == nil {
+				part, err = h.Names.PutSlice(e.ctx, e.name, e.getUploadID(), partNumber, slice)
+			}
+			return err
+		})
+	}); err != nil {
+		return err
+	}
+	return e.writeXML("CopyPartResult", newCopyResult(part))
+}
+
+// sliceSource reads the copied range only if the upload needs its checksum. Otherwise the part's ETag is derived from
+// the source's hash and the range, so that renaming a large object moves no bytes.
+func (h *Handler) sliceSource(e *exchange, source *names.Object, algorithm string) (*names.Object, error) {
+	if err := checkSourceConditions(e.request.Header, source); err != nil {
+		return nil, err
+	}
+	rangeText := e.request.Header.Get("X-Amz-Copy-Source-Range")
+	offset, size, _ := httpapi.SelectRange(rangeText, source.Size)
+	if rangeText != "" && rangeText != fmt.Sprintf("bytes=%d-%d", offset, offset+size-1) {
+		return nil, newError(codeInvalidArgument, "x-amz-copy-source-range is %.100q; expected bytes=FIRST-LAST within %d bytes", rangeText, source.Size)
+	}
+	slice, digests := names.SliceObject(source, offset, size), newDigester(algorithm)
+	var err error
+	if algorithm != "" {
+		err = h.Names.Stream(e.ctx, digests, slice)
+	} else {
+		_, err = fmt.Fprintf(digests, "%x %d %d", source.Sha256, offset, size)
+	}
+	attributes := digests.getAttributes()
+	slice.EntityTag, slice.Checksum = attributes.EntityTag, attributes.Checksum
+	return slice, err
+}
+
+func (h *Handler) abortUpload(e *exchange) error {
+	if err := h.Names.AbortUpload(e.ctx, e.name, e.getUploadID()); err != nil {
+		return err
+	}
+	return e.writeEmpty(http.StatusNoContent)
+}
+
+func (h *Handler) listParts(e *exchange) error {
+	limit, limitErr := e.parseCount("max-parts", names.MaxListEntries)
+	marker, markerErr := e.parseCount("part-number-marker", 0)
+	upload, parts, err := h.Names.ListParts(e.ctx, e.name, e.getUploadID())
+	if err := cmp.Or(limitErr, markerErr, err); err != nil {
+		return err
+	}
+	type partEntry struct {
+		PartNumber int
+		Size       int64
+		copyResult
+	}
+	result := struct {
+		uploadName
+		PartNumberMarker, NextPartNumberMarker, MaxParts int
+		IsTruncated                                      bool
+		StorageClass                                     string
+		ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`
+		Initiator, Owner                                 *owner
+		Part                                             []partEntry
+	}{
+		uploadName: e.makeUploadName(e.getUploadID()), PartNumberMarker: marker, MaxParts: min(limit, names.MaxListEntries), StorageClass: "STANDARD",
+		ChecksumAlgorithm: upload.Checksum.GetAlgorithm(), ChecksumType: getChecksumType(upload.Checksum), Initiator: archiveOwner, Owner: archiveOwner,
+	}
+	parts = slices.DeleteFunc(parts, func(part names.Part) bool { return part.Number <= marker })
+	result.IsTruncated = limit > 0 && len(parts) > result.MaxParts
+	for _, part := range parts[:min(len(parts), result.MaxParts)] {
+		result.Part, result.NextPartNumberMarker = append(result.Part, partEntry{part.Number, part.Size, newCopyResult(part.Object)}), part.Number
+	}
+	return e.writeXML("ListPartsResult", result)
+}
+
+type completedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []checksumElement `xml:",any"`
+}
+
+func (h *Handler) completeUpload(e *exchange) error {
+	var request struct{ Part []completedPart }
+	if err := e.readXML(&request, false); err != nil {
+		return err
+	}
+	if len(request.Part) == 0 {
+		return newError(codeMalformedXML, "the body lists no parts")
+	}
+	var object *names.Object
+	err := e.runWithKeepalive(func() error {
+		completion, err := h.planCompletion(e, request.Part)
+		if err == nil {
+			object, err = h.Names.CompleteUpload(e.ctx, e.name, e.getUploadID(), completion)
+		}
+		return err
+	})
+	if errors.Is(err, names.ErrNoUpload) {
+		// A client repeats the request when the response was lost.
+		if current, _ := h.Names.Stat(e.ctx, e.name); current.GetUploadId() != "" && current.UploadId == e.getUploadID() {
+			object, err = current, nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return e.writeXML("CompleteMultipartUploadResult", struct {
+		Location string
+		uploadName
+		ETag         string
+		Checksum     *checksumElement
+		ChecksumType string `xml:",omitempty"`
+	}{escapeURI(e.request.URL.Path, true), e.makeUploadName(""), quoteEntityTag(object.EntityTag), newChecksumElement(object), getChecksumType(object.Checksum)})
+}
+
+func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completion names.Completion, err error) {
+	upload, stored, err := h.Names.ListParts(e.ctx, e.name, e.getUploadID())
+	if err != nil {
+		return completion, err
+	}
+	if completion.Parts, err = selectParts(listed, stored); err != nil {
+		return completion, err
+	}
+	size, digests := int64(0), newDigester("")
+	for _, part := range completion.Parts {
+		digest, _ := hex.DecodeString(part.EntityTag) // This package wrote it.
+		digests.md5.Write(digest)
+		size += part.Size
+	}
+	if declared := e.request.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(size, 10) {
+		return completion, newError(codeInvalidRequest, "x-amz-mp-object-size is %.40q, but the parts have %d bytes", declared, size)
+	}
+	if size > h.MaxFileBytes {
+		return completion, newError(codeEntityTooLarge, "the parts have %d bytes; the limit is %d", size, h.MaxFileBytes)
+	}
+	completion.Attributes = names.Attributes{
+		EntityTag: digests.getAttributes().EntityTag + "-" + strconv.Itoa(len(listed)), Headers: upload.Headers, Checksum: upload.Checksum,
+	}
+	if completion.Condition, err = parseCondition(e.request.Header); err == nil {
+		err = planChecksum(e.request.Header, &completion)
+	}
+	return completion, err
+}
+
+// selectParts returns the stored parts that a client lists.
+func selectParts(listed []completedPart, stored []names.Part) (parts []*names.Object, err error) {
+	for index, entry := range listed {
+		if index > 0 && entry.PartNumber <= listed[index-1].PartNumber {
+			return nil, newError(codeInvalidPartOrder, "part %d follows part %d; expected ascending numbers", entry.PartNumber, listed[index-1].PartNumber)
+		}
+		storedIndex, found := slices.BinarySearchFunc(stored, entry.PartNumber, func(part names.Part, number int) int { return cmp.Compare(part.Number, number) })
+		if !found || stored[storedIndex].EntityTag != strings.Trim(entry.ETag, `"`) {
+			return nil, newError(codeInvalidPart, "the upload has no part %d with ETag %.100q", entry.PartNumber, entry.ETag)
+		}
+		part := stored[storedIndex].Object
+		for _, declared := range entry.Checksums {
+			if actual := newChecksumElement(part); declared.Value != "" && (actual == nil || actual.XMLName.Local != declared.XMLName.Local || actual.Value != declared.Value) {
+				return nil, newError(codeInvalidPart, "part %d does not have the %.40s %.100q", entry.PartNumber, declared.XMLName.Local, declared.Value)
+			}
+		}
+		parts = append(parts, part)
+	}
+	for index, part := range parts[:len(parts)-1] {
+		if part.Size < minPartBytes {
+			return nil, newError(codeEntityTooSmall, "part %d has %d bytes; each part but the last needs %d", listed[index].PartNumber, part.Size, minPartBytes)
+		}
+	}
+	return parts, nil
+}
+
+// planChecksum computes and verifies a composite checksum, or arranges that for a checksum of the whole content.
+func planChecksum(header http.Header, completion *names.Completion) error {
+	algorithm, declared, err := findChecksum(header)
+	if completion.Attributes.Checksum == nil && algorithm != "" {
+		completion.Attributes.Checksum = &wire.ObjectChecksum{Algorithm: algorithm}
+	}
+	checksum := completion.Attributes.Checksum
+	if err != nil || checksum == nil {
+		return err
+	}
+	if algorithm != "" && algorithm != checksum.Algorithm {
+		return newError(codeInvalidRequest, "the checksum algorithm is %s; the upload's is %s", algorithm, checksum.Algorithm)
+	}
+	digest := checksumAlgorithms[checksum.Algorithm]()
+	verify := func() error {
+		if checksum.Digest = digest.Sum(nil); algorithm == "" {
+			return nil
+		}
+		return verifyDigest("the "+algorithm+" checksum", strings.TrimSuffix(declared, "-"+strconv.Itoa(len(completion.Parts))), checksum.Digest)
+	}
+	if !checksum.IsComposite {
+		completion.Digest, completion.Verify = digest, verify
+		return nil
+	}
+	for _, part := range completion.Parts {
+		digest.Write(part.Checksum.GetDigest())
+	}
+	return verify()
+}
