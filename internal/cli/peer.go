@@ -56,6 +56,7 @@ type peerFlags struct {
 	name           string
 	timeZone       string
 	network        string
+	sendDelay      time.Duration
 }
 
 func (f *peerFlags) addFlags(command *cobra.Command) {
@@ -67,6 +68,8 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
 	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
 	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
+	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
+	cobra.CheckErr(flags.MarkHidden("send-delay"))
 	requireFlags(command, "data-directory")
 	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
@@ -93,7 +96,7 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 		return err
 	}
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger = logger
+		config.Logger, config.SendDelay = logger, f.sendDelay
 		return peer.Run(ctx, config)
 	})
 }

@@ -149,6 +149,9 @@ func (c *Cluster) openClusterFile() (err error) {
 // Client returns a client of the cluster's coordinators. Stop closes it.
 func (c *Cluster) Client() *clusterclient.Client { return c.client }
 
+// GetPool returns the connections that Client uses. Stop closes them.
+func (c *Cluster) GetPool() *link.Pool { return c.pool }
+
 // GetPeerID returns the ID of the peer with the given name.
 func (c *Cluster) GetPeerID(name string) uint64 { return c.authority.DerivePeerID(name, nil) }
 

@@ -89,7 +89,7 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		}
 		timeZone = fmt.Sprintf("%c%02d:%02d", sign, minutes/60, minutes%60)
 	}
-	return []string{
+	flags := []string{
 		"--invitation-file=" + c.getInvitationPath(spec.Name),
 		"--name=" + spec.Name,
 		"--time-zone=" + timeZone,
@@ -97,6 +97,10 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		fmt.Sprintf("--quota=%d", spec.QuotaBytes),
 		fmt.Sprintf("--uplink=%d", spec.UplinkBytesPerSecond),
 	}
+	if c.options.PeerDelay > 0 {
+		flags = append(flags, "--send-delay="+c.options.PeerDelay.String())
+	}
+	return flags
 }
 
 // writeInvitations gives each peer a personal invitation, so that it keeps its ID after its disk is wiped. The files

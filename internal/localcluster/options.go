@@ -45,6 +45,8 @@ type Options struct {
 	GatewayCacheBytes int64
 	// PublicRead allows file reads without a token. It is not stored.
 	PublicRead bool
+	// PeerDelay delays everything that peers send. It is not stored.
+	PeerDelay time.Duration
 	// EditNode, if set, may change each node's Command and DataDirectory before any node starts.
 	EditNode func(*Node)
 	// BeforePeers, if set, runs when the servers are up and no peer has started.

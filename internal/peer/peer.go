@@ -39,6 +39,8 @@ type Config struct {
 	EnrollOnly bool
 	// SharedProcess keeps Run from tuning the Go runtime, for a peer that runs inside another program.
 	SharedProcess bool
+	// SendDelay is link.Options.SendDelay for the links to gateways.
+	SendDelay time.Duration
 }
 
 // daemon is the state that a peer's links share.
@@ -49,6 +51,7 @@ type daemon struct {
 	store         *pack.Store
 	uplink        atomic.Pointer[link.Uplink]
 	bootID        uint64
+	sendDelay     time.Duration
 	startTime     time.Time
 	releaser      releaser
 	stop          context.CancelCauseFunc
@@ -77,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		logger:         cmp.Or(config.Logger, slog.Default()),
 		bootID:         rand.Uint64(),
 		startTime:      time.Now(),
+		sendDelay:      config.SendDelay,
 		saveWakeup:     make(chan struct{}, 1),
 		specWakeup:     make(chan struct{}, 1),
 		activityWakeup: make(chan struct{}, 1),

@@ -50,6 +50,7 @@ func (s *session) run(ctx context.Context) error {
 		MaxConcurrentRequests: maxRequestsPerLink,
 		MaxRequestBytes:       maxRequestBytesPerLink,
 		Uplink:                d.uplink.Load(),
+		SendDelay:             d.sendDelay,
 	})
 	if err != nil {
 		return err

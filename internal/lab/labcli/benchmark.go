@@ -24,6 +24,7 @@ func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Co
 	flags.StringVar(&options.TraceDirectory, "trace", "", "directory of the trace (default: a trace generated from --seed)")
 	flags.StringVar(&options.Replay.Directory, "directory", "", "new directory that keeps the cluster's data and logs (default: a temporary one)")
 	flags.IntVar(&options.DiskScanCount, "disk-scans", options.DiskScanCount, "checks of the copy limit on peers' disks during churn; one more follows the audit")
+	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject in turn: none, pause-peers (a third of them), kill-leader and kill-gateway")
 	settingsFlags := addReplayFlags(flags, &options.Replay)
 	addTrafficFlags(flags, &options.Load)
 

@@ -148,12 +148,19 @@ type scheduledRead struct {
 	scheduled time.Time
 }
 
+func (g *Generator) publishRead(read scheduledRead, latency time.Duration, hasFailed bool) {
+	if g.options.OnRead != nil {
+		g.options.OnRead(ReadResult{Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, HasFailed: hasFailed})
+	}
+}
+
 func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 	workers := newWorkerPool(g.options.MaxInFlight, func(read scheduledRead) {
 		lag := time.Since(read.scheduled)
 		deadline := g.options.computeDeadline(read.file.size)
 		result := g.readFile(read.file, read.scheduled.Add(deadline+lateReadTimeout))
 		latency := time.Since(read.scheduled)
+		g.publishRead(read, latency, result.cause != "")
 		if result.cause == "" && latency > deadline {
 			result.cause = causeLate
 		}
@@ -172,6 +179,7 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 		}
 		read := scheduledRead{file: selected, scheduled: scheduled}
 		if !workers.submitTask(read) {
+			g.publishRead(read, 0, true)
 			results.recordRead(read, outcome{cause: causeOverflow}, 0, time.Since(scheduled))
 		}
 	}

@@ -66,8 +66,18 @@ type Options struct {
 	RetryTimeout time.Duration `json:"-"`
 	// OnAcknowledged, when set, receives the hash of each acknowledged upload. It must not block.
 	OnAcknowledged func(hash [32]byte) `json:"-"`
+	// OnRead, when set, receives the result of each read of Run. It must not block.
+	OnRead func(ReadResult) `json:"-"`
 	// Logger receives progress; nil discards it.
 	Logger *slog.Logger `json:"-"`
+}
+
+// ReadResult describes one read. One that is correct but late has not failed.
+type ReadResult struct {
+	Hash          [32]byte
+	ScheduledTime time.Time
+	Latency       time.Duration
+	HasFailed     bool
 }
 
 // NewDefaultOptions returns the defaults of the load command.

@@ -87,14 +87,22 @@ func (c *checker) startAcknowledgementChecks(ctx context.Context) (stop func()) 
 	}
 }
 
-func (c *checker) checkAcknowledgement(hash [32]byte) {
+// storedCopy is one entry of a file's /copies.
+type storedCopy struct {
+	Peer       string `json:"peer"`
+	ChurnGroup string `json:"churn_group"`
+}
+
+func (c *checker) listCopies(hash [32]byte) ([]storedCopy, error) {
 	var answer struct {
-		Copies []struct {
-			Peer       string `json:"peer"`
-			ChurnGroup string `json:"churn_group"`
-		} `json:"copies"`
+		Copies []storedCopy `json:"copies"`
 	}
 	err := c.generator.FetchJSON(fmt.Sprintf("/v1/files/%x/copies", hash), &answer)
+	return answer.Copies, err
+}
+
+func (c *checker) checkAcknowledgement(hash [32]byte) {
+	copies, err := c.listCopies(hash)
 	// A 404 lists no copy of an acknowledged file, and fails the check below.
 	if statusError := (*load.StatusError)(nil); err != nil && (!errors.As(err, &statusError) || statusError.Code != http.StatusNotFound) {
 		c.report.AcknowledgementErrorCount++
@@ -102,12 +110,12 @@ func (c *checker) checkAcknowledgement(hash [32]byte) {
 	}
 	c.report.AcknowledgementCount++
 	peers, groups := map[string]bool{}, map[string]bool{}
-	for _, stored := range answer.Copies {
+	for _, stored := range copies {
 		peers[stored.Peer], groups[stored.ChurnGroup] = true, true
 	}
 	if min(len(peers), len(groups)) < wire.AcknowledgementGroups {
 		c.generator.RecordViolation(violationAcknowledgement, fmt.Sprintf("file %x is on %d peers in %d churn groups; expected at least %d of each: %v",
-			hash, len(peers), len(groups), wire.AcknowledgementGroups, answer.Copies))
+			hash, len(peers), len(groups), wire.AcknowledgementGroups, copies))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,8 @@ const (
 	// reconnectTimeout bounds the wait for running peers to be online before the audit.
 	reconnectTimeout = 30 * time.Second
 	pollInterval     = 100 * time.Millisecond
+	// faultHealthInterval is that of the health checks, which stand for a load balancer's, in a run with faults.
+	faultHealthInterval = time.Second
 	// extraTraceDays extends a generated trace beyond the window, so that permanent departures can be told from absences.
 	extraTraceDays = 7
 )
@@ -38,8 +41,10 @@ type Options struct {
 	Replay replay.Options `json:"replay"`
 	Load   load.Options   `json:"load"`
 	// DiskScanCount is the number of checks of the copy limit during the window. One more follows the audit.
-	DiskScanCount int          `json:"disk_scans"`
-	Logger        *slog.Logger `json:"-"`
+	DiskScanCount int `json:"disk_scans"`
+	// Faults are injected in turn, each in an equal period of the window.
+	Faults []string     `json:"faults,omitempty"`
+	Logger *slog.Logger `json:"-"`
 }
 
 // NewBenchmarkOptions returns the defaults of the benchmark command.
@@ -69,6 +74,7 @@ type Report struct {
 	Preload load.PreloadReport `json:"preload"`
 	Checks  CheckReport        `json:"checks"`
 	Audit   load.AuditReport   `json:"audit"`
+	Faults  []FaultReport      `json:"faults,omitempty"`
 	*load.Report
 }
 
@@ -82,6 +88,11 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 		"Checks", r.Checks.AcknowledgementCount, r.Checks.DiskScanCount, r.Checks.MaxCopiesOnDisk, r.Options.Replay.Settings.GetCopyLimit())
 	if err != nil {
 		return err
+	}
+	for _, fault := range r.Faults {
+		if err := fault.writeSummary(writer); err != nil {
+			return err
+		}
 	}
 	return r.Report.WriteSummary(writer)
 }
@@ -117,6 +128,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 func (o *Options) Validate() error {
 	if o.DiskScanCount < 0 {
 		return fmt.Errorf("disk scans is %d; expected at least 0", o.DiskScanCount)
+	}
+	for _, fault := range o.Faults {
+		if !slices.Contains(faultNames, fault) {
+			return fmt.Errorf("fault is %q; expected one of %v", fault, faultNames)
+		}
 	}
 	if err := o.Replay.Validate(); err != nil {
 		return err
@@ -159,6 +175,10 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 	options.Load.Seed, options.Load.TimeScale = options.Replay.Seed, options.Replay.TimeScale
 	options.Load.Gateways, options.Load.Token = manifest.Gateways, manifest.Token
 	options.Load.Duration, options.Load.OnAcknowledged = running.GetRealDuration(), checks.offerAcknowledgement
+	faults := newFaultInjector(running, options.Faults, options.Replay.Seed)
+	if len(options.Faults) > 0 {
+		options.Load.OnRead, options.Load.HealthInterval = faults.recordRead, faultHealthInterval
+	}
 	generator, err := load.NewGenerator(options.Load)
 	if err != nil {
 		return nil, err
@@ -182,10 +202,14 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 	group.Go(func() error {
 		return checks.scanDisksDuring(groupContext, options.Load.Duration, options.DiskScanCount)
 	})
+	group.Go(func() error { return faults.injectFaults(groupContext, options.Load.Duration) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	stopAcknowledgementChecks()
+	for _, period := range faults.periods {
+		report.Faults = append(report.Faults, period.buildReport(checks.listCopies))
+	}
 
 	options.Logger.Info("auditing every acknowledged file")
 	if err := restartGateways(running.GetCluster()); err != nil {

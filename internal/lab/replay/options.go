@@ -52,6 +52,8 @@ type Options struct {
 	UplinkScale      float64 `json:"uplink_scale"`
 	GatewayCount     int     `json:"gateways"`
 	CoordinatorCount int     `json:"coordinators"`
+	// PeerDelay is added to each round trip between a gateway and a peer.
+	PeerDelay time.Duration `json:"peer_delay_ns,omitempty"`
 	// GatewayCacheBytes is the size of each gateway's cache; 0 disables it.
 	GatewayCacheBytes int64          `json:"gateway_cache_bytes"`
 	PublicRead        bool           `json:"-"`
@@ -99,6 +101,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("uplink scale is %v; expected more than 0 and at most 1000000", o.UplinkScale)
 	case o.Slice.GetCount() > 1 && o.ClusterFile == "":
 		return fmt.Errorf("slice is %v; slices need the cluster file of shared servers", &o.Slice)
+	case o.PeerDelay < 0:
+		return fmt.Errorf("peer delay is %v; expected at least 0", o.PeerDelay)
 	case o.GatewayCount < 1:
 		return fmt.Errorf("gateways is %d; expected at least 1", o.GatewayCount)
 	case o.CoordinatorCount < 1:

@@ -32,8 +32,7 @@ type Replay struct {
 	cluster *localcluster.Cluster
 	// servers is nil unless Options.ClusterFile is set.
 	servers *remote.Servers
-	// meter is nil unless Options.ClusterFile is set.
-	meter *peerMeter
+	meter   *peerMeter
 	// origin is the policy time of trace time 0.
 	origin time.Time
 }
@@ -68,7 +67,7 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 		Directory: options.Directory, Executable: options.Executable, BasePort: options.BasePort,
 		GatewayCount: options.GatewayCount, CoordinatorCount: options.CoordinatorCount, Settings: options.Settings,
 		GatewayCacheBytes: options.GatewayCacheBytes, PublicRead: options.PublicRead, Logger: options.Logger,
-		Peers: p.listPeerOptions(),
+		Peers: p.listPeerOptions(), PeerDelay: options.PeerDelay,
 		BeforePeers: func(ctx context.Context, cluster *localcluster.Cluster) error {
 			return r.importWarmup(ctx, cluster.Client(), cluster.GetPeerID)
 		},
@@ -82,6 +81,7 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 		return nil, err
 	}
 	r.driver.nodes = r.cluster
+	r.meter = &peerMeter{plan: p, cluster: r.cluster, client: r.cluster.Client(), pool: r.cluster.GetPool(), getPeerID: r.cluster.GetPeerID}
 	return r, nil
 }
 
@@ -160,9 +160,7 @@ func (r *Replay) Run(ctx context.Context) error {
 	if err := sleepUntil(ctx, start); err != nil {
 		return err
 	}
-	if r.meter != nil {
-		defer r.meter.startMeasurement(ctx)()
-	}
+	defer r.meter.startMeasurement(ctx)()
 	r.options.Logger.Info("churn started", "duration", r.GetRealDuration().Round(time.Second))
 	result := make(chan error, 1)
 	go func() { result <- r.driver.runWindow(ctx, start) }()

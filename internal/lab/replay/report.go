@@ -45,7 +45,7 @@ type Report struct {
 	EventLagP50Milliseconds float64 `json:"event_lag_p50_ms"`
 	EventLagP99Milliseconds float64 `json:"event_lag_p99_ms"`
 	EventLagMaxMilliseconds float64 `json:"event_lag_max_ms"`
-	// Shares and Usage are measured only on the machines of a cluster with external servers.
+	// Shares and Usage cover the window and this machine's nodes.
 	Shares *StableShares `json:"stable_peers,omitempty"`
 	Usage  usage.Report  `json:"usage,omitempty"`
 }

@@ -9,9 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -81,8 +83,10 @@ func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
 	r.options.Logger.Info("starting peers", "peers", len(p.peers), "directory", r.options.Directory)
 	r.cluster, err = localcluster.StartPeers(ctx, localcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, Peers: p.listPeerOptions(), Logger: r.options.Logger,
+		PeerDelay: r.options.PeerDelay,
 	}, r.servers.Authority, directory.GatewayAddresses)
-	r.driver.nodes, r.meter = r.cluster, &peerMeter{plan: p, cluster: r.cluster, servers: r.servers}
+	r.driver.nodes = r.cluster
+	r.meter = &peerMeter{plan: p, cluster: r.cluster, client: r.servers.Client, pool: r.servers.Pool, getPeerID: r.servers.GetPeerID}
 	return err
 }
 
@@ -111,9 +115,11 @@ func (s *StableShares) add(other *StableShares) {
 
 // peerMeter measures a slice's peers from outside. The cluster's nodes are parallel to the plan's peers.
 type peerMeter struct {
-	plan    *plan
-	cluster *localcluster.Cluster
-	servers *remote.Servers
+	plan      *plan
+	cluster   *localcluster.Cluster
+	client    *clusterclient.Client
+	pool      *link.Pool
+	getPeerID func(name string) uint64
 
 	mutex  sync.Mutex
 	shares *StableShares
@@ -135,7 +141,7 @@ func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
 		shares := &StableShares{}
 		for index, size := range m.measureDirectories() {
 			peer := &m.plan.peers[index]
-			added := StableShares{TotalStoredBytes: size, TotalReadCount: readCounts[m.servers.GetPeerID(peer.spec.Name)]}
+			added := StableShares{TotalStoredBytes: size, TotalReadCount: readCounts[m.getPeerID(peer.spec.Name)]}
 			if peer.isStable {
 				added.PeerCount, added.StoredBytes, added.ReadCount = 1, size, added.TotalReadCount
 			}
@@ -160,11 +166,11 @@ type readCountKey struct {
 func (m *peerMeter) fetchReadCounts(ctx context.Context) map[readCountKey]int64 {
 	counts, isLocal := map[readCountKey]int64{}, map[uint64]bool{}
 	for _, peer := range m.plan.peers {
-		isLocal[m.servers.GetPeerID(peer.spec.Name)] = true
+		isLocal[m.getPeerID(peer.spec.Name)] = true
 	}
-	for _, address := range m.servers.Client.GetDirectory().GetGatewayAddresses() {
+	for _, address := range m.client.GetDirectory().GetGatewayAddresses() {
 		callContext, cancel := context.WithTimeout(ctx, readCountTimeout)
-		reads, _ := wire.GetPeerReads.Call(callContext, m.servers.Pool.Get(address), &wire.Empty{})
+		reads, _ := wire.GetPeerReads.Call(callContext, m.pool.Get(address), &wire.Empty{})
 		cancel()
 		for index, peerID := range reads.GetPeerIds() {
 			if isLocal[peerID] {

@@ -1,0 +1,212 @@
+package mainjob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/load"
+	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The faults that a benchmark can inject. FaultNone measures a period in the same way, for comparison.
+const (
+	FaultNone        = "none"
+	FaultPausePeers  = "pause-peers"
+	FaultKillLeader  = "kill-leader"
+	FaultKillGateway = "kill-gateway"
+)
+
+const (
+	// slowReadLatency is the latency from which the lab asks whether a read's file had a reachable holder.
+	slowReadLatency = 500 * time.Millisecond
+	// A period is measured from its start. Its fault begins and is undone at these shares of it.
+	faultStartShare, faultEndShare = 0.1, 0.6
+	leaderQueryTimeout             = 2 * time.Second
+)
+
+var faultNames = []string{FaultNone, FaultPausePeers, FaultKillLeader, FaultKillGateway}
+
+// FaultReport covers the reads that were scheduled during one fault and the recovery from it.
+type FaultReport struct {
+	Fault     string `json:"fault"`
+	NodeCount int    `json:"nodes"`
+	// UnreachableCount counts the failed or slow reads of files whose holders were all offline or paused. The other
+	// fields omit them.
+	UnreachableCount int     `json:"reads_without_holder"`
+	ReadCount        int     `json:"reads"`
+	FailureCount     int     `json:"failures"`
+	P99Milliseconds  float64 `json:"p99_ms"`
+	P999Milliseconds float64 `json:"p999_ms"`
+	MaxMilliseconds  float64 `json:"max_ms"`
+}
+
+func (r *FaultReport) writeSummary(writer io.Writer) error {
+	_, err := fmt.Fprintf(writer, "%-20s%d nodes; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder\n",
+		"Fault "+r.Fault, r.NodeCount, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
+	return err
+}
+
+// faultPeriod records one fault and its reads.
+type faultPeriod struct {
+	fault     string
+	nodeNames []string
+	// runningPeers has the peers that ran at the fault's start or end.
+	runningPeers map[string]bool
+	undoTime     time.Time
+	startTime    time.Time
+
+	mutex     sync.Mutex
+	latencies []time.Duration
+	slowReads []load.ReadResult
+}
+
+// faultInjector divides the window into equal periods, with one fault in each.
+type faultInjector struct {
+	running *replay.Replay
+	random  *rand.Rand
+	periods []*faultPeriod
+	// startedCount is the number of periods whose startTime is set.
+	startedCount atomic.Int64
+}
+
+func newFaultInjector(running *replay.Replay, faults []string, seed uint64) *faultInjector {
+	injector := &faultInjector{running: running, random: rand.New(rand.NewPCG(seed, 0))}
+	for _, fault := range faults {
+		injector.periods = append(injector.periods, &faultPeriod{fault: fault, runningPeers: map[string]bool{}})
+	}
+	return injector
+}
+
+func (f *faultInjector) recordRead(read load.ReadResult) {
+	for _, period := range slices.Backward(f.periods[:f.startedCount.Load()]) {
+		if !read.ScheduledTime.Before(period.startTime) {
+			period.recordRead(read)
+			return
+		}
+	}
+}
+
+func (p *faultPeriod) recordRead(read load.ReadResult) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if read.HasFailed || read.Latency >= slowReadLatency {
+		p.slowReads = append(p.slowReads, read)
+	} else {
+		p.latencies = append(p.latencies, read.Latency)
+	}
+}
+
+func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration) error {
+	start := time.Now()
+	waitUntil := func(periodCount float64) error {
+		return sleepFor(ctx, time.Until(start.Add(time.Duration(periodCount*float64(duration)/float64(len(f.periods))))))
+	}
+	for index, period := range f.periods {
+		if err := waitUntil(float64(index)); err != nil {
+			return err
+		}
+		period.startTime = time.Now()
+		f.startedCount.Add(1)
+		if err := waitUntil(float64(index) + faultStartShare); err != nil {
+			return err
+		}
+		undo, err := f.startFault(ctx, period)
+		if err == nil {
+			err = waitUntil(float64(index) + faultEndShare)
+		}
+		if err == nil {
+			f.addRunningPeers(period)
+			err = applyToNodes(period.nodeNames, undo)
+			period.undoTime = time.Now()
+		}
+		if err != nil {
+			return fmt.Errorf("fault %s: %w", period.fault, err)
+		}
+	}
+	return nil
+}
+
+func (f *faultInjector) addRunningPeers(period *faultPeriod) {
+	for _, peer := range f.running.ListPeers() {
+		if peer.IsRunning {
+			period.runningPeers[peer.Name] = true
+		}
+	}
+}
+
+// startFault returns the function that undoes the fault on one node.
+func (f *faultInjector) startFault(ctx context.Context, period *faultPeriod) (undo func(string) error, err error) {
+	cluster := f.running.GetCluster()
+	f.addRunningPeers(period)
+	switch period.fault {
+	case FaultPausePeers:
+		names := slices.Sorted(maps.Keys(period.runningPeers))
+		for _, index := range f.random.Perm(len(names))[:len(names)/3] {
+			period.nodeNames = append(period.nodeNames, names[index])
+		}
+		return cluster.ResumeNode, applyToNodes(period.nodeNames, cluster.PauseNode)
+	case FaultKillLeader:
+		ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
+		defer cancel()
+		name, err := cluster.FindLeader(ctx, wire.GetShardGroup(0))
+		if err != nil {
+			return nil, err
+		}
+		period.nodeNames = []string{name}
+	case FaultKillGateway:
+		period.nodeNames = []string{localcluster.RoleGateway + "-0"}
+	}
+	return cluster.StartNode, applyToNodes(period.nodeNames, cluster.KillNode)
+}
+
+// applyToNodes skips the peers that churn has ended meanwhile.
+func applyToNodes(names []string, apply func(name string) error) error {
+	for _, name := range names {
+		if err := apply(name); err != nil && !errors.Is(err, os.ErrProcessDone) {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildReport decides reachability from the replay's own record of running peers. A file whose holders cannot be
+// listed counts as reachable.
+func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]storedCopy, error)) FaultReport {
+	report, copiesByHash := FaultReport{Fault: p.fault, NodeCount: len(p.nodeNames)}, map[[32]byte][]storedCopy{}
+	for _, read := range p.slowReads {
+		copies, isKnown := copiesByHash[read.Hash]
+		if !isKnown {
+			copies, _ = listCopies(read.Hash)
+			copiesByHash[read.Hash] = copies
+		}
+		isReachable := len(copies) == 0 || slices.ContainsFunc(copies, func(stored storedCopy) bool {
+			return p.runningPeers[stored.Peer] && (read.ScheduledTime.After(p.undoTime) || !slices.Contains(p.nodeNames, stored.Peer))
+		})
+		if !isReachable {
+			report.UnreachableCount++
+			continue
+		}
+		if read.HasFailed {
+			report.FailureCount++
+		}
+		p.latencies = append(p.latencies, max(read.Latency, slowReadLatency))
+	}
+	if report.ReadCount = len(p.latencies); report.ReadCount > 0 {
+		slices.Sort(p.latencies)
+		getMilliseconds := func(index int) float64 { return 1000 * p.latencies[index].Seconds() }
+		report.P99Milliseconds, report.P999Milliseconds = getMilliseconds(report.ReadCount*99/100), getMilliseconds(report.ReadCount*999/1000)
+		report.MaxMilliseconds = getMilliseconds(report.ReadCount - 1)
+	}
+	return report
+}
