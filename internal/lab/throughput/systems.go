@@ -17,10 +17,12 @@ import (
 
 const (
 	loopbackHost      = "127.0.0.1"
-	startTimeout      = 90 * time.Second
+	startTimeout      = 45 * time.Second
 	startPollInterval = 250 * time.Millisecond
 	volumeServerCount = 3
-	rivalAccessKey    = "throughput"
+	// masterWarmupTime is how long a new SeaweedFS master refuses some assignments.
+	masterWarmupTime = 17 * time.Second
+	rivalAccessKey   = "throughput"
 )
 
 // system is a running set of server processes.
@@ -168,23 +170,23 @@ func (s *system) startRivalProcess(role, name string, environment []string, comm
 	return nil
 }
 
-// startSeaweedFS runs a master, three volume servers that each store every file, and a filer with the S3 gateway.
+// startSeaweedFS runs a master, three volume servers that each store every file, a filer and the S3 gateway.
 func startSeaweedFS(ctx context.Context, s *system) error {
 	ports, err := s.reservePorts(2 * (volumeServerCount + 3))
 	if err != nil {
 		return err
 	}
-	takePortFlags := func(prefix string) (baseURL string, flags []string) {
+	// getNextAddress returns the next server's address in SeaweedFS's notation, which includes the gRPC port.
+	getNextAddress := func() string { return fmt.Sprintf("%s:%d.%d", loopbackHost, ports[0], ports[1]) }
+	startServer := func(role, name string, environment []string, flags ...string) (baseURL string, err error) {
 		baseURL = fmt.Sprintf("http://%s:%d", loopbackHost, ports[0])
-		flags = []string{fmt.Sprintf("-%sport=%d", prefix, ports[0]), fmt.Sprintf("-%sport.grpc=%d", prefix, ports[1]), "-" + prefix + "ip.bind=" + loopbackHost}
-		ports = ports[2:]
-		return baseURL, flags
+		command := []string{"weed", role, "-ip.bind=" + loopbackHost, fmt.Sprint("-port=", ports[0]), fmt.Sprint("-port.grpc=", ports[1])}
+		if ports = ports[2:]; role != "s3" {
+			command = append(command, "-ip="+loopbackHost)
+		}
+		return baseURL, s.startRivalProcess(role, name, environment, append(command, flags...)...)
 	}
-	startServer := func(role, name string, environment []string, flags ...string) (string, error) {
-		baseURL, portFlags := takePortFlags("")
-		return baseURL, s.startRivalProcess(role, name, environment, slices.Concat([]string{"weed", role, "-ip=" + loopbackHost}, portFlags, flags)...)
-	}
-	masterFlag := fmt.Sprintf("-master=%s:%d.%d", loopbackHost, ports[0], ports[1])
+	masterFlag := "-master=" + getNextAddress()
 	masterURL, err := startServer("master", "master", nil, "-mdir=data", "-peers=none", "-telemetry=false", "-defaultReplication=002", "-volumeSizeLimitMB=4096")
 	if err != nil {
 		return err
@@ -198,13 +200,16 @@ func startSeaweedFS(ctx context.Context, s *system) error {
 		volumes.baseURLs = append(volumes.baseURLs, baseURL)
 	}
 	s.endpoints[apiNative] = volumes
-	secretKey := rand.Text()
-	s3URL, s3Flags := takePortFlags("s3.")
-	_, err = startServer("filer", "filer", []string{"AWS_ACCESS_KEY_ID=" + rivalAccessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey},
-		append(s3Flags, masterFlag, "-defaultStoreDir=data", "-localSocket=filer.sock", "-s3", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")...)
+	filerFlag, secretKey := "-filer="+getNextAddress(), rand.Text()
+	if _, err := startServer("filer", "filer", nil, masterFlag, "-defaultStoreDir=data", "-localSocket=filer.sock"); err != nil {
+		return err
+	}
+	s3URL, err := startServer("s3", "s3", []string{"AWS_ACCESS_KEY_ID=" + rivalAccessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey},
+		filerFlag, "-port.iceberg=0", "-localSocket=s3.sock", "-localFilerSocket=../filer/filer.sock")
 	if err != nil {
 		return err
 	}
+	time.Sleep(masterWarmupTime)
 	err = s.retryUntilReady(ctx, func(c *client) error { _, err := volumes.uploadFile(c, 0, []byte("ready")); return err })
 	if err != nil {
 		return err
