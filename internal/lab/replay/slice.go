@@ -113,7 +113,7 @@ func (s *StableShares) add(other *StableShares) {
 	s.ReadShare = float64(s.ReadCount) / float64(max(s.TotalReadCount, 1))
 }
 
-// peerMeter measures a slice's peers from outside. The cluster's nodes are parallel to the plan's peers.
+// peerMeter measures a slice's peers from outside. The cluster's first nodes are parallel to the plan's peers.
 type peerMeter struct {
 	plan      *plan
 	cluster   *localcluster.Cluster
@@ -198,7 +198,7 @@ func (m *peerMeter) listProcesses() (processes []usage.Process) {
 
 // measureDirectories returns the total size of each peer's files. A file or directory that is gone counts as empty.
 func (m *peerMeter) measureDirectories() []int64 {
-	nodes := m.cluster.Manifest().Nodes
+	nodes := m.cluster.Manifest().Nodes[:len(m.plan.peers)]
 	sizes := make([]int64, len(nodes))
 	for index, node := range nodes {
 		_ = filepath.WalkDir(node.DataDirectory, func(_ string, entry fs.DirEntry, err error) error {
