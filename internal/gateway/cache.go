@@ -5,6 +5,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -64,6 +65,24 @@ type segment struct {
 	data   []byte
 	// isHashed is set once data was part of a whole read whose SHA-256 matched.
 	isHashed atomic.Bool
+	// isPooled marks a segment that one response owns, because it is not cached.
+	isPooled bool
+}
+
+func newSegment(file *location, chunks chunkRange) *segment {
+	return &segment{chunks: chunks, data: make([]byte, chunks.getPlainLength(file.size))}
+}
+
+func newPooledSegment(file *location, chunks chunkRange) *segment {
+	return &segment{chunks: chunks, data: bufferpool.Get(int(chunks.getPlainLength(file.size))), isPooled: true}
+}
+
+// recycleData ends the use of a pooled segment. It does nothing for any other.
+func (s *segment) recycleData() {
+	if s.isPooled {
+		bufferpool.Put(s.data)
+		s.data = nil
+	}
 }
 
 // sliceBytes returns the part of the segment that lies in a byte range of the file.
@@ -157,11 +176,9 @@ func (c *cache) getSegment(file *location, chunks chunkRange) *segment {
 	return found
 }
 
-func (c *cache) putSegment(id crypt.FileID, s *segment, responseLength int64) {
-	if c != nil && responseLength <= c.maxResponseBytes {
-		c.segments.Set(segmentKey{id, s.chunks}, s)
-	}
-}
+func (c *cache) acceptsResponse(length int64) bool { return c != nil && length <= c.maxResponseBytes }
+
+func (c *cache) putSegment(id crypt.FileID, s *segment) { c.segments.Set(segmentKey{id, s.chunks}, s) }
 
 // dropFile removes a file's location and whole segments. Other segments are unreachable without the location,
 // and wait for eviction.

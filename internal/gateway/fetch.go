@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -232,6 +234,7 @@ func (f *stripeFetch) sendRequest(ctx context.Context, started *attempt) {
 	}
 	g, results := f.gateway, f.results
 	g.startGoroutine(func() {
+		goroutine.GrowStack()
 		g.runAttempt(ctx, started, request)
 		select {
 		case results <- started:
@@ -286,6 +289,7 @@ func (f *stripeFetch) acceptResult(finished *attempt) error {
 				err = errCorruptCopy
 			}
 		}
+		bufferpool.Put(finished.payload)
 		finished.payload = nil
 		if err != nil {
 			finished.peer.penalize(corruptionPenalty)

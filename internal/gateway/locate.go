@@ -109,7 +109,7 @@ func (l *locator) verifyClaims(ctx context.Context, shard *shard, id crypt.FileI
 		}
 		file := buildClaimedLocation(shard, id, claims, model)
 		chunkCount := crypt.CountChunks(file.size)
-		if _, err := l.gateway.newFetcher(file).fetchSegment(ctx, chunkRange{chunkCount - 1, chunkCount}); err == nil {
+		if err := l.gateway.newFetcher(file).fetchSegment(ctx, newSegment(file, chunkRange{chunkCount - 1, chunkCount})); err == nil {
 			return file
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -120,6 +121,7 @@ func (s *shard) joinLookup(key lookupKey) (pending *pendingLookup, isNew bool) {
 	s.lookups[key] = pending
 	s.mutex.Unlock()
 	s.gateway.startGoroutine(func() {
+		goroutine.GrowStack()
 		pending.result, pending.err = s.runLookup(key)
 		s.mutex.Lock()
 		delete(s.lookups, key)
@@ -253,6 +255,7 @@ func (q *catalogQuery) sendRequest(ctx context.Context, caller link.Caller, answ
 	q.pendingCount++
 	request := &wire.LookupRequest{Shard: q.shard.index, FileId: q.id[:], Linearizable: answer.isLinearized}
 	q.shard.gateway.startGoroutine(func() {
+		goroutine.GrowStack()
 		answer.response, answer.err = wire.Lookup.Call(ctx, caller, request)
 		select {
 		case q.answers <- answer:

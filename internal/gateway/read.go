@@ -47,6 +47,9 @@ func (c *Content) WriteTo(writer io.Writer) (int64, error) {
 		count, err := writer.Write(segment.sliceBytes(c.offset, c.Length))
 		total += int64(count)
 		if err != nil {
+			if c.shared != nil {
+				c.shared.hasFailedWrite.Store(true)
+			}
 			return total, err
 		}
 	}

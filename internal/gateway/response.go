@@ -7,6 +7,8 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
 
 // segmentWindow is the number of segments that one response fetches at a time.
@@ -43,6 +45,8 @@ type response struct {
 	spooled       *spoolFile
 	reservedBytes int64
 	hasFetched    atomic.Bool
+	// hasFailedWrite prevents recycling: a failed HTTP/2 write can return while the server still reads its bytes.
+	hasFailedWrite atomic.Bool
 }
 
 // joinResponse returns the shared response for a range, and starts it if necessary. The fetch runs until its last
@@ -63,6 +67,7 @@ func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, offset, len
 	table.mutex.Unlock()
 
 	g.startGoroutine(func() {
+		goroutine.GrowStack()
 		shared.err = g.buildResponse(ctx, shared)
 		cancel()
 		table.mutex.Lock()
@@ -109,6 +114,11 @@ func (g *Gateway) freeResponse(shared *response) {
 	if shared.spooled != nil {
 		shared.spooled.remove()
 	}
+	if !shared.hasFailedWrite.Load() {
+		for _, unused := range shared.segments {
+			unused.recycleData()
+		}
+	}
 }
 
 // buildResponse collects the response's segments in memory or in a spool file, and checks a whole file's hash.
@@ -129,6 +139,7 @@ func (g *Gateway) buildResponse(ctx context.Context, shared *response) (err erro
 			digest.Write(next.data)
 		}
 		if shared.spooled != nil {
+			defer next.recycleData()
 			return shared.spooled.appendBytes(next.sliceBytes(key.offset, key.length))
 		}
 		shared.segments = append(shared.segments, next)
@@ -166,9 +177,14 @@ func (g *Gateway) streamSegments(ctx context.Context, shared *response, chunks c
 			}
 		}
 		shared.hasFetched.Store(true)
-		fetched, err := fetcher.fetchSegment(ctx, chunks)
+		if !g.cache.acceptsResponse(shared.key.length) {
+			fetched := newPooledSegment(file, chunks)
+			return fetched, fetcher.fetchSegment(ctx, fetched)
+		}
+		fetched := newSegment(file, chunks)
+		err := fetcher.fetchSegment(ctx, fetched)
 		if err == nil {
-			g.cache.putSegment(file.id, fetched, shared.key.length)
+			g.cache.putSegment(file.id, fetched)
 		}
 		return fetched, err
 	}

@@ -16,16 +16,17 @@ const (
 	maxStripeTime = 10 * time.Millisecond
 )
 
-// fetchSegment stripes chunks, which lie within one aligned segment, over the holders. Each stripe goes to the holder
+// fetchSegment fills result by striping its chunks over the holders. Each stripe goes to the holder
 // that is expected to finish it first, given the earlier stripes, so the holders share a file in proportion to their uplinks.
-func (f *fetcher) fetchSegment(ctx context.Context, chunks chunkRange) (*segment, error) {
-	result := &segment{chunks: chunks, data: make([]byte, chunks.getPlainLength(f.file.size))}
+// Nothing writes to result after the call returns.
+func (f *fetcher) fetchSegment(ctx context.Context, result *segment) error {
+	chunks := result.chunks
 	var group *errgroup.Group
 	for rest := chunks; rest.first < rest.end; {
 		fetch := f.planStripe(rest)
 		fetch.output = result.sliceBytes(fetch.chunks.getPlainOffset(), fetch.chunks.getPlainLength(f.file.size))
 		if fetch.chunks == chunks {
-			return result, fetch.fetchChunks(ctx)
+			return fetch.fetchChunks(ctx)
 		}
 		if group == nil {
 			group, ctx = errgroup.WithContext(ctx)
@@ -34,7 +35,7 @@ func (f *fetcher) fetchSegment(ctx context.Context, chunks chunkRange) (*segment
 		group.Go(func() error { return fetch.fetchChunks(stripeContext) })
 		rest.first = fetch.chunks.end
 	}
-	return result, group.Wait()
+	return group.Wait()
 }
 
 // planStripe returns a fetch of a prefix of chunks, with its first holder reserved. The caller must call fetchChunks.

@@ -103,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer httpListener.Close()
 
+	defer reserveBallast()()
 	authority := identity.NewAuthority(config.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
@@ -188,6 +189,7 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 }
 
 func serveHTTP(server *http.Server, listener net.Listener) (err error) {
+	listener = httpapi.NewListener(listener)
 	if server.TLSConfig != nil {
 		err = server.ServeTLS(listener, "", "")
 	} else {

@@ -87,6 +87,26 @@ func selectRange(header string, size int64) (selected byteRange, status int) {
 	return wholeFile, http.StatusOK
 }
 
+// A media player's open-ended range ends at the last multiple of mediaRangeAlignment within maxMediaRangeBytes, so that
+// its next one covers whole cache segments.
+const (
+	maxMediaRangeBytes  = 2 << 20
+	mediaRangeAlignment = 1 << 20
+)
+
+// LimitMediaRange returns the length to send of a selected range. It shortens a browser's "bytes=N-" for a video or
+// audio element, since no body starts before all of it is verified. RFC 9110, section 15.3.7, allows that, and media
+// players request the rest. Download tools take the response for the whole remainder, so their ranges stay complete.
+func LimitMediaRange(header http.Header, rangeHeader string, status int, offset, length int64) int64 {
+	if status != http.StatusPartialContent || !strings.HasSuffix(rangeHeader, "-") || length <= maxMediaRangeBytes {
+		return length
+	}
+	if destination := header.Get("Sec-Fetch-Dest"); destination != "video" && destination != "audio" {
+		return length
+	}
+	return maxMediaRangeBytes - offset%mediaRangeAlignment
+}
+
 // parseRange clamps one range to the file. The length of an unsatisfiable range is not positive.
 func parseRange(specifier string, size int64) (result byteRange, isValid bool) {
 	firstText, lastText, hasDash := strings.Cut(specifier, "-")

@@ -115,6 +115,7 @@ func NewHandler(config Config) *Handler {
 func NewServer(handler *Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
+		ConnContext:       attachConn,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

@@ -41,6 +41,7 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 		return h.writeHeader(current, http.StatusOK), nil
 	}
 	selected, status := selectRange(rangeHeader, size)
+	selected.length = LimitMediaRange(request.Header, rangeHeader, status, selected.offset, selected.length)
 	switch status {
 	case http.StatusRequestedRangeNotSatisfiable:
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))

@@ -5,7 +5,8 @@
 // the wire format and the limits. All exported types are safe for concurrent use.
 //
 // Buffer ownership: the bytes that a handler receives or a call returns belong to the receiver. A caller may reuse
-// its request's bytes once the call returns. A handler must not modify the bytes that it has returned.
+// its request's bytes once the call returns, and may pass a response's payload to bufferpool.Put. A handler must not
+// modify the bytes that it has returned. A handler that returns a Conn's Response unchanged gives up its payload.
 package link
 
 import (
@@ -34,6 +35,9 @@ type Request struct {
 // Response is the message that completes a successful call.
 type Response struct {
 	Header, Payload []byte
+
+	// isPooled lets a Conn recycle the payload after sending it.
+	isPooled bool
 }
 
 // Caller executes calls.
@@ -106,6 +110,16 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 
 // HandleWithPayload registers a handler, and replaces any previous handler of the method.
 func (m Method[Req, Resp]) HandleWithPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
+	m.registerHandler(mux, handler, Response{})
+}
+
+// HandleWithPooledPayload is HandleWithPayload for a handler that keeps no reference to the payload that it returns.
+// The payload goes to bufferpool.Put once it is sent.
+func (m Method[Req, Resp]) HandleWithPooledPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
+	m.registerHandler(mux, handler, Response{isPooled: true})
+}
+
+func (m Method[Req, Resp]) registerHandler(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) {
 	mux.register(m.ID, func(ctx context.Context, message Request) (Response, error) {
 		request := new(Req)
 		if err := proto.Unmarshal(message.Header, any(request).(proto.Message)); err != nil {
@@ -119,6 +133,6 @@ func (m Method[Req, Resp]) HandleWithPayload(mux *Mux, handler func(context.Cont
 		if err != nil {
 			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
 		}
-		return Response{Header: header, Payload: payload}, nil
+		return Response{Header: header, Payload: payload, isPooled: template.isPooled}, nil
 	})
 }

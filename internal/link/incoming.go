@@ -3,6 +3,8 @@ package link
 import (
 	"context"
 	"fmt"
+
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
 
 // reservedRequestSlots is the number of requests beyond Options.MaxConcurrentRequests that are admitted for methods
@@ -98,6 +100,7 @@ func (c *Conn) startHandler(call *incomingCall, header, payload []byte) {
 
 func (c *Conn) serveCall(ctx context.Context, cancel context.CancelFunc, call *incomingCall, header, payload []byte) {
 	defer c.tasks.Done()
+	goroutine.GrowStack()
 	response, err := runHandler(ctx, c.options.Handler, Request{
 		Method:     call.request.method,
 		Target:     call.request.target,
@@ -129,6 +132,7 @@ func (c *Conn) queueResponse(call *incomingCall, code Code, response Response) b
 		kind:     frameResponse,
 		envelope: envelope{callID: call.request.callID, code: code, isBackground: call.request.isBackground},
 		incoming: call,
+		isPooled: response.isPooled,
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)

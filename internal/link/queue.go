@@ -1,5 +1,7 @@
 package link
 
+import "github.com/selwyn-commons/holdfast/internal/bufferpool"
+
 const (
 	// backgroundShare is the number of foreground turns after which waiting background traffic gets one turn.
 	// Without it, a link that reads saturate would never carry a repair.
@@ -15,6 +17,7 @@ type message struct {
 	header, payload []byte
 	// incoming is the call that a response completes; nil in a request.
 	incoming *incomingCall
+	isPooled bool
 
 	previous, next *message
 	sentSize       int
@@ -33,10 +36,15 @@ func (m *message) appendFrame(dst []byte, dataSize int) []byte {
 	} else {
 		dst = appendFrameHeader(dst, frameData, m.getLane(), dataSize)
 	}
-	start, end, headerSize := m.sentSize, m.sentSize+dataSize, len(m.header)
-	m.sentSize = end
-	dst = append(dst, m.header[min(start, headerSize):min(end, headerSize)]...)
-	return append(dst, m.payload[max(start-headerSize, 0):max(end-headerSize, 0)]...)
+	header, payload := sliceBody(m.header, m.payload, m.sentSize, m.sentSize+dataSize)
+	m.sentSize += dataSize
+	return append(append(dst, header...), payload...)
+}
+
+// sliceBody returns the bytes from start to end of the concatenation of header and payload.
+func sliceBody(header, payload []byte, start, end int) (headerPart, payloadPart []byte) {
+	headerSize := len(header)
+	return header[min(start, headerSize):min(end, headerSize)], payload[max(start-headerSize, 0):max(end-headerSize, 0)]
 }
 
 // demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
@@ -101,6 +109,9 @@ func (q *sendQueue) remove(m *message) {
 		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
 	}
 	q.addQueuedBytes(m, m.sentSize-m.getSize())
+	if m.isPooled {
+		bufferpool.Put(m.payload)
+	}
 	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"io"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 )
 
 // progressInterval is the longest silence of a side that is receiving a large message. The sender's pings may be
@@ -15,9 +17,10 @@ type partialMessage struct {
 	envelope
 	// incoming is set for an admitted request.
 	incoming *incomingCall
-	// data is nil when the bytes are discarded.
-	data         []byte
-	receivedSize int
+	// Unless isExpected is set, the bytes are discarded.
+	isExpected      bool
+	header, payload []byte
+	receivedSize    int
 }
 
 // refusalError is the content of a refuse frame.
@@ -102,23 +105,34 @@ func (r *frameReader) readFirstFrame(kind frameType, lane uint8, dataSize int) e
 	if lane != partial.getLane() || lane == smallLane && dataSize != size {
 		return newFrameError("a %d-byte message cannot start with %d bytes in lane %d", size, dataSize, lane)
 	}
-	var isExpected bool
 	if kind == frameRequest {
 		if partial.incoming, err = r.conn.beginIncoming(partial.envelope); err != nil {
 			return err
 		}
-		isExpected = partial.incoming != nil
+		partial.isExpected = partial.incoming != nil
 	} else {
-		isExpected = r.conn.beginResponse(partial.callID, size)
+		partial.isExpected = r.conn.beginResponse(partial.callID, size)
 	}
-	if isExpected {
-		partial.data = make([]byte, size)
+	if partial.isExpected {
+		partial.allocateBuffers()
 	}
 	if dataSize < size {
 		r.lanes[lane] = new(partial)
 		return r.readData(r.lanes[lane], dataSize)
 	}
 	return r.readData(&partial, dataSize)
+}
+
+// allocateBuffers leaves an empty header or payload nil. Only responses are pooled, because no handler recycles a request.
+func (m *partialMessage) allocateBuffers() {
+	if m.headerSize > 0 {
+		m.header = make([]byte, m.headerSize)
+	}
+	if m.payloadSize > 0 && m.incoming != nil {
+		m.payload = make([]byte, m.payloadSize)
+	} else if m.payloadSize > 0 {
+		m.payload = bufferpool.Get(int(m.payloadSize))
+	}
 }
 
 // beginResponse reports whether a call expects a response of the given size.
@@ -136,34 +150,31 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	if remaining := partial.getSize() - partial.receivedSize; length > remaining {
 		return newFrameError("%d data bytes exceed the %d that remain of the message", length, remaining)
 	}
-	if partial.data == nil {
-		_, err = io.CopyN(io.Discard, r.conn.stream, int64(length))
+	if partial.isExpected {
+		header, payload := sliceBody(partial.header, partial.payload, partial.receivedSize, partial.receivedSize+length)
+		if _, err = io.ReadFull(r.conn.stream, header); err == nil {
+			_, err = io.ReadFull(r.conn.stream, payload)
+		}
 	} else {
-		_, err = io.ReadFull(r.conn.stream, partial.data[partial.receivedSize:][:length])
+		_, err = io.CopyN(io.Discard, r.conn.stream, int64(length))
 	}
 	if partial.receivedSize += length; err != nil || partial.receivedSize < partial.getSize() {
 		return err
 	}
 	r.lanes[partial.getLane()] = nil
-	if partial.data != nil {
+	if partial.isExpected {
 		r.deliver(partial)
 	}
 	return nil
 }
 
 func (r *frameReader) deliver(complete *partialMessage) {
-	var header, payload []byte
-	if complete.headerSize > 0 {
-		header = complete.data[:complete.headerSize:complete.headerSize]
-	}
-	if complete.payloadSize > 0 {
-		payload = complete.data[complete.headerSize:]
-	}
+	header, payload := complete.header, complete.payload
 	if complete.incoming != nil {
 		r.conn.startHandler(complete.incoming, header, payload)
 		return
 	}
-	result := callResult{response: Response{Header: header, Payload: payload}}
+	result := callResult{response: Response{Header: header, Payload: payload, isPooled: true}}
 	if complete.code != CodeOK {
 		result = callResult{err: decodeError(complete.code, header, payload)}
 	}

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
 
 const (
@@ -47,6 +49,7 @@ func (c *Conn) claimWriterLocked() bool {
 
 // runWriter sends batches until the queue is empty. Messages that are queued during a write share the next one.
 func (c *Conn) runWriter() {
+	goroutine.GrowStack()
 	for {
 		if c.canGrowBatch() {
 			runtime.Gosched()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -14,7 +15,7 @@ import (
 const listPageSize = 4096
 
 // Read returns a range of a file, shortened to the file's end, after verifying the chunks that it touches.
-// The intact ranges of a damaged copy stay readable.
+// The intact ranges of a damaged copy stay readable. The result belongs to the caller.
 func (s *Store) Read(request *wire.ReadRequest) (data []byte, err error) {
 	fileID, err := parseFileID(request.FileId)
 	if err != nil {
@@ -52,7 +53,10 @@ func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byt
 		end := min(offset+length, entry.size)
 		start := offset / chunkSize * chunkSize
 		alignedLength := int(min(alignUp(end, chunkSize), entry.size) - start)
-		buffer = slices.Grow(buffer[:0], alignedLength)[:alignedLength]
+		if cap(buffer) < alignedLength {
+			buffer = bufferpool.Get(alignedLength)
+		}
+		buffer = buffer[:alignedLength]
 		var damage error
 		if err := p.withFile(func(file File) error { damage = entry.readChunks(file, buffer, start); return nil }); err != nil {
 			return nil, err

@@ -17,7 +17,7 @@ const (
 // newMux returns the handlers of every peer method but Ping, which belongs to a link.
 func (d *daemon) newMux() *link.Mux {
 	mux := link.NewMux()
-	wire.Read.HandleWithPayload(mux, d.handleRead)
+	wire.Read.HandleWithPooledPayload(mux, d.handleRead)
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		return nil, d.store.Remove(request)

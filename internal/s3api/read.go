@@ -96,6 +96,7 @@ func (e *exchange) selectBytes(object *names.Object) (selected selection, err er
 		rangeHeader = ""
 	}
 	selected.offset, selected.length, selected.status = httpapi.SelectRange(rangeHeader, object.Size)
+	selected.length = httpapi.LimitMediaRange(header, rangeHeader, selected.status, selected.offset, selected.length)
 	if selected.status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
 		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)
@@ -151,7 +152,7 @@ func (h *Handler) getObject(e *exchange) error {
 		e.setStatus(selected.status)
 		e.writer.WriteHeader(selected.status)
 		// net/http closes the connection after a body shorter than Content-Length, so the client sees the failure.
-		if _, err := content.WriteTo(httpapi.LimitResponseBody(e.writer)); err != nil {
+		if err := httpapi.WriteContent(e.writer, e.request, content); err != nil {
 			h.Logger.Debug("S3 response body interrupted", "error", err)
 		}
 		return nil
