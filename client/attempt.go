@@ -91,6 +91,48 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	return response, nil
 }
 
+// exchangeJSON sends a request and decodes the response into result, unless that is nil.
+func (a *attempt) exchangeJSON(method, path string, result any, prepare func(*http.Request)) error {
+	response, err := a.send(method, path, prepare)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if result == nil {
+		return nil
+	}
+	return decodeJSON(response, result)
+}
+
+// setBody makes the first size bytes of content the request's body. onProgress may be nil.
+func (a *attempt) setBody(request *http.Request, content io.ReaderAt, size int64, onProgress func(sentBytes int64)) {
+	if size > expectContinueBytes {
+		request.Header.Set("Expect", "100-continue")
+	}
+	if size > 0 {
+		request.ContentLength = size
+		request.Body = io.NopCloser(a.trackReader(&sourceReader{reader: io.NewSectionReader(content, 0, size), onProgress: onProgress}))
+	}
+}
+
+// sourceReader reports progress, and marks the errors of the caller's content as permanent.
+type sourceReader struct {
+	reader     *io.SectionReader
+	onProgress func(sentBytes int64)
+	sentBytes  int64
+}
+
+func (r *sourceReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if r.sentBytes += int64(count); r.onProgress != nil {
+		r.onProgress(r.sentBytes)
+	}
+	if err != nil && r.sentBytes < r.reader.Size() {
+		err = permanentError{fmt.Errorf("read content at offset %d of %d: %w", r.sentBytes, r.reader.Size(), err)}
+	}
+	return count, err
+}
+
 // trackReader returns a reader whose reads count as progress of the attempt.
 func (a *attempt) trackReader(reader io.Reader) io.Reader { return progressReader{reader, a} }
 

@@ -1,5 +1,8 @@
 // Package client is the Go client of Holdfast's HTTP API.
 //
+// Content is addressed by its SHA-256 (Put, Get, Delete), or by a bucket and key that S3 clients share (PutObject,
+// GetObject, ListObjects). Hashes are verified in both directions.
+//
 // A Client spreads requests over its gateways. It retries on the next gateway after a connection failure, a 5xx
 // response, or a gateway that stops answering. Every operation is idempotent, so a retry is always safe.
 // A Client is safe for concurrent use.
@@ -19,6 +22,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -28,7 +33,10 @@ const (
 	maxRetryDelay        = 10 * time.Second
 	dialTimeout          = 5 * time.Second
 	maxIdleConnections   = 256
-	maxJSONBytes         = 1 << 20
+	// maxJSONBytes fits a page of the longest keys and content types.
+	maxJSONBytes = 64 << 20
+	// avoidanceTime is how long operations start on other gateways after one did not respond.
+	avoidanceTime = 30 * time.Second
 )
 
 // Options configures a Client.
@@ -53,6 +61,10 @@ type Options struct {
 type Client struct {
 	options   Options
 	nextIndex atomic.Uint64
+	createdAt time.Time
+	// avoidUntil has a duration since createdAt for each gateway.
+	avoidUntil []atomic.Int64
+	rangeSlots *semaphore.Weighted
 }
 
 // New validates options and returns a Client. It makes no request.
@@ -85,7 +97,9 @@ func New(options Options) (*Client, error) {
 			DisableCompression:    true,
 		}}
 	}
-	client := &Client{options: options}
+	client := &Client{
+		options: options, createdAt: time.Now(), avoidUntil: make([]atomic.Int64, len(gateways)), rangeSlots: semaphore.NewWeighted(maxRangeCount),
+	}
 	client.nextIndex.Store(rand.Uint64N(uint64(len(gateways))))
 	return client, nil
 }
@@ -96,7 +110,7 @@ func (c *Client) Close() { c.options.HTTPClient.CloseIdleConnections() }
 // retry calls operation once per attempt, each time with the next gateway, until it succeeds or fails permanently.
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
 	gateways := c.options.Gateways
-	firstIndex := int(c.nextIndex.Add(1) % uint64(len(gateways)))
+	firstIndex := c.chooseFirstIndex()
 	delay := c.options.RetryDelay
 	var lastErr error
 	var lastResponse *Error
@@ -113,7 +127,8 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			}
 			delay *= 2
 		}
-		lastErr = c.runAttempt(ctx, gateways[(firstIndex+attemptIndex)%len(gateways)], operation)
+		index := (firstIndex + attemptIndex) % len(gateways)
+		lastErr = c.runAttempt(ctx, gateways[index], operation)
 		if lastErr == nil {
 			return nil
 		}
@@ -128,6 +143,8 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 				return response
 			}
 			lastResponse = response
+		} else {
+			c.avoidUntil[index].Store(int64(time.Since(c.createdAt) + avoidanceTime))
 		}
 	}
 	// A gateway's own explanation is more useful than another gateway's connection error.
@@ -137,16 +154,25 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	return fmt.Errorf("%w: %w", ErrUnavailable, lastErr)
 }
 
+// chooseFirstIndex rotates through the gateways, and skips those that failed recently unless all did.
+func (c *Client) chooseFirstIndex() (index int) {
+	now := time.Since(c.createdAt)
+	for range c.options.Gateways {
+		if index = int(c.nextIndex.Add(1) % uint64(len(c.options.Gateways))); time.Duration(c.avoidUntil[index].Load()) <= now {
+			break
+		}
+	}
+	return index
+}
+
 // getJSON decodes the response to a GET of path into result.
 func (c *Client) getJSON(ctx context.Context, path string, result any) error {
-	return c.retry(ctx, func(attempt *attempt) error {
-		response, err := attempt.send(http.MethodGet, path, nil)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		return decodeJSON(response, result)
-	})
+	return c.callJSON(ctx, http.MethodGet, path, result)
+}
+
+// callJSON sends a request without a body, and decodes the response into result unless that is nil.
+func (c *Client) callJSON(ctx context.Context, method, path string, result any) error {
+	return c.retry(ctx, func(attempt *attempt) error { return attempt.exchangeJSON(method, path, result, nil) })
 }
 
 func decodeJSON(response *http.Response, result any) error {

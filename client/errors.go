@@ -10,7 +10,7 @@ import (
 
 // Errors to test for with errors.Is.
 var (
-	// ErrNotFound means that the file is unknown or deleted.
+	// ErrNotFound means that the file, key or bucket is unknown or deleted.
 	ErrNotFound = errors.New("file not found")
 	// ErrUnavailable means that no gateway could complete the operation now. A refused upload is one case.
 	ErrUnavailable = errors.New("service unavailable")
@@ -18,6 +18,10 @@ var (
 	ErrDenied = errors.New("access denied")
 	// ErrReferenced means that names still refer to the file.
 	ErrReferenced = errors.New("file is referenced by names")
+	// ErrConflict means that a name has other content than expected, or that a bucket is not empty.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalidName means that a bucket name or a key is invalid.
+	ErrInvalidName = errors.New("invalid name")
 	// ErrTooLarge means that the file exceeds the gateway's size limit.
 	ErrTooLarge = errors.New("file too large")
 	// ErrHashMismatch means that the transferred bytes do not have the expected SHA-256.
@@ -44,13 +48,23 @@ func (e *Error) Unwrap() error {
 	switch e.StatusCode {
 	case http.StatusNotFound:
 		// A 404 of a wrong base URL says nothing about the file.
-		if e.Code == "not_found" {
+		if e.Code == "not_found" || e.Code == "bucket_not_found" {
 			return ErrNotFound
 		}
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return ErrDenied
 	case http.StatusConflict:
+		if e.Code == "conflict" {
+			return ErrConflict
+		}
 		return ErrReferenced
+	case http.StatusBadRequest:
+		switch e.Code {
+		case "invalid_name":
+			return ErrInvalidName
+		case "hash_mismatch":
+			return ErrHashMismatch
+		}
 	case http.StatusRequestEntityTooLarge:
 		return ErrTooLarge
 	case http.StatusRequestTimeout, http.StatusTooManyRequests:

@@ -10,6 +10,8 @@ import (
 	"math"
 	"net/http"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -34,21 +36,32 @@ type PutResult struct {
 
 // Put stores the first size bytes of content, and checks the acknowledged hash against its own.
 func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutResult, error) {
-	expectedHash, err := computeHash(ctx, content, size)
-	if err != nil {
+	if size < 0 {
+		return PutResult{}, newSizeError(size)
+	}
+	var expectedHash string
+	var result PutResult
+	// The hash is needed only after the upload, so both run at once.
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		expectedHash, err = ComputeHash(groupContext, content, size)
+		return err
+	})
+	group.Go(func() error { return c.sendFile(groupContext, content, size, &result) })
+	if err := group.Wait(); err != nil {
 		return PutResult{}, err
 	}
-	var result PutResult
-	err = c.retry(ctx, func(attempt *attempt) error {
+	if result.SHA256 != expectedHash {
+		return PutResult{}, fmt.Errorf("%w: the gateway stored %s; expected %s", ErrHashMismatch, result.SHA256, expectedHash)
+	}
+	return result, nil
+}
+
+func (c *Client) sendFile(ctx context.Context, content io.ReaderAt, size int64, result *PutResult) error {
+	return c.retry(ctx, func(attempt *attempt) error {
 		response, err := attempt.send(http.MethodPut, filesPath, func(request *http.Request) {
 			request.Header.Set("Content-Type", "application/octet-stream")
-			if size > expectContinueBytes {
-				request.Header.Set("Expect", "100-continue")
-			}
-			if size > 0 {
-				request.ContentLength = size
-				request.Body = io.NopCloser(attempt.trackReader(io.NewSectionReader(content, 0, size)))
-			}
+			attempt.setBody(request, content, size, nil)
 		})
 		if err != nil {
 			return err
@@ -57,13 +70,6 @@ func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutR
 		result.Created = response.StatusCode == http.StatusCreated
 		return decodeJSON(response, &result.File)
 	})
-	if err != nil {
-		return PutResult{}, err
-	}
-	if result.SHA256 != expectedHash {
-		return PutResult{}, fmt.Errorf("%w: the gateway stored %s; expected %s", ErrHashMismatch, result.SHA256, expectedHash)
-	}
-	return result, nil
 }
 
 // PutBytes stores content, as Put does.
@@ -79,10 +85,7 @@ func (c *Client) Get(ctx context.Context, hash string, destination io.Writer) (i
 	if err != nil {
 		return size, err
 	}
-	if actualHash := hex.EncodeToString(digest.Sum(nil)); !strings.EqualFold(actualHash, hash) {
-		return size, fmt.Errorf("%w: received %s; expected %s", ErrHashMismatch, actualHash, hash)
-	}
-	return size, nil
+	return size, verifyDigest(digest, hash)
 }
 
 // GetRange writes up to length bytes of a file, from offset, and returns the number written. The gateway verifies
@@ -150,13 +153,7 @@ func (c *Client) Delete(ctx context.Context, hash string) error {
 	if err != nil {
 		return err
 	}
-	return c.retry(ctx, func(attempt *attempt) error {
-		response, err := attempt.send(http.MethodDelete, path, nil)
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
-	})
+	return c.callJSON(ctx, http.MethodDelete, path, nil)
 }
 
 func makeFilePath(hash string) (string, error) {
@@ -166,9 +163,12 @@ func makeFilePath(hash string) (string, error) {
 	return filesPath + "/" + strings.ToLower(hash), nil
 }
 
-func computeHash(ctx context.Context, content io.ReaderAt, size int64) (string, error) {
+func newSizeError(size int64) error { return fmt.Errorf("size is %d; expected at least 0", size) }
+
+// ComputeHash returns the SHA-256 of the first size bytes of content, in lower-case hexadecimal.
+func ComputeHash(ctx context.Context, content io.ReaderAt, size int64) (string, error) {
 	if size < 0 {
-		return "", fmt.Errorf("size is %d; expected at least 0", size)
+		return "", newSizeError(size)
 	}
 	const stepBytes = 16 << 20
 	digest, reader := sha256.New(), io.NewSectionReader(content, 0, size)

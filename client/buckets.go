@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+const bucketsPath = "/v1/buckets"
+
+func makeBucketPath(bucket string) string { return bucketsPath + "/" + url.PathEscape(bucket) }
+
+// Bucket describes a bucket.
+type Bucket struct {
+	Name      string    `json:"name"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// BucketList is the body of GET /v1/buckets.
+type BucketList struct {
+	Buckets []Bucket `json:"buckets"`
+}
+
+// ListBuckets returns every bucket in ascending order of name.
+func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
+	var list BucketList
+	err := c.getJSON(ctx, bucketsPath, &list)
+	return list.Buckets, err
+}
+
+// CreateBucket creates a bucket unless it exists. Its name has 3 to 63 lowercase letters, digits, dots and hyphens.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	return c.callJSON(ctx, http.MethodPut, makeBucketPath(bucket), nil)
+}
+
+// DeleteBucket deletes an empty bucket, or fails with ErrConflict. An unknown bucket is no error.
+func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
+	return c.callJSON(ctx, http.MethodDelete, makeBucketPath(bucket), nil)
+}
+
+// ListOptions selects keys.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, usually "/", replaces the keys that contain it after Prefix by their common prefixes.
+	Delimiter string
+	// After excludes the keys and common prefixes up to it.
+	After string
+	// Limit is the most entries of a page. The default and the maximum are 1,000.
+	Limit int
+}
+
+// Page is a part of a listing, in ascending order of the keys' bytes.
+type Page struct {
+	Objects  []Object `json:"objects"`
+	Prefixes []string `json:"prefixes"`
+	// NextAfter is the ListOptions.After of the next page, or empty on the last page.
+	NextAfter string `json:"next_after,omitempty"`
+}
+
+// ListPage returns one page of a bucket's keys.
+func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
+	query := url.Values{"prefix": {options.Prefix}, "delimiter": {options.Delimiter}, "after": {options.After}}
+	if options.Limit != 0 {
+		query.Set("limit", strconv.Itoa(options.Limit))
+	}
+	err = c.getJSON(ctx, makeBucketPath(bucket)+"?"+query.Encode(), &page)
+	return page, err
+}
+
+// ListObjects iterates over every object whose key starts with prefix.Key. An error ends the sequence. A listing is no
+// snapshot: it may or may not show a concurrent change.
+func (c *Client) ListObjects(ctx context.Context, prefix Name) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for options := (ListOptions{Prefix: prefix.Key}); ; {
+			page, err := c.ListPage(ctx, prefix.Bucket, options)
+			if err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, object := range page.Objects {
+				if !yield(object, nil) {
+					return
+				}
+			}
+			if options.After = page.NextAfter; options.After == "" {
+				return
+			}
+		}
+	}
+}
