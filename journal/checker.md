@@ -1,0 +1,42 @@
+# Checking the promises from outside
+
+**Problem.** Unit tests share the implementation's assumptions. The promises needed a test that knows only the documents,
+counts copies on disks, and can still tell a violation from a legal outcome while several faults overlap. The rules were
+written before the implementation was read; its source was opened afterwards, to plant bugs and to explain violations.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Linearizability | A general search (porcupine), or interval rules | Interval rules. A file's value is fixed by its hash, so its state is one bit, and reads may be stale during a partition, which a strict model rejects. The rules compare reads with writes, not reads with each other. |
+| Copies at an acknowledgement | Inspect the disks after each upload, or sample | Sample every 300 ms, which took 12% of the checker's CPU time. Sampling misses a late copy, so faults make lateness permanent: all but two groups stop, or all peers lose power. |
+| Power loss | SIGKILL; trust the pack's watermark; an ext4 image per node | SIGKILL loses no unsynced write, and the watermark is the system's own claim. Shutting an image down without a flush is independent of both, and the image also gives full and stalled disks. It needs root, so it is a flag. |
+| Partitions | Packet filters, or proxies | Proxies, which need no root. All nodes share an address, so the kernel is asked which process dialed. |
+| Clock skew | libfaketime, time namespaces, a build overlay | Go bypasses libc, and time namespaces do not shift the wall clock. An overlay of `time.Now` remains. |
+
+## Bugs that it found
+
+| Observation | Cause | Rule |
+| --- | --- | --- |
+| 8 copies at a limit of 5, for 21 s after the holders had returned | A drop needed the volume to stay unchanged during verification, and each conflict doubled the retry delay. | `copy-limit` |
+| 6 copies at a limit of 5, without end | A returning holder was dropped per volume. One file without three other groups kept all its other files over the limit. | `copy-limit` |
+| 12 repaired copies removed 0.3 s after they were written | The repair onto a wiped holder ran concurrently with the drop of that empty holder. | `no-deletion` |
+
+All three needed a target of 3 or 4, and the first two a departure timeout of seconds. The default settings showed none.
+
+## Where the checker was wrong
+
+- **Its proxies cut healthy links.** The first version found a connection's owner in `/proc/net/tcp`, under one lock. On a
+  loaded machine the lookups queued up, handshakes timed out after 10 s, and two seeds reported 1,524 failed reads and
+  needless repairs. One `sock_diag` query replaced it, and a slow lookup is now recorded as a fault.
+- **A partition has two sides.** The rules treated only the named side as impaired. A leader that is cut off with one gateway
+  and four peers sees the other eight depart, and cannot tell that from a dead gateway. 109 reports came from that.
+- **A copy can return without a transfer.** Bit rot hid an index slot, and the copy reappeared 9 s later above the floor.
+  The pack format documents that a peer rewrites a damaged index from memory, which explains it. The rule now excuses a
+  copy that returns to the disk on which it rotted, and so would miss a needless repair onto that same disk.
+
+## Throughput
+
+With one pool of readers, reads of absent files blocked every reader while the catalog was down: ten seeds gave 579,000
+requests in 185 s on 8 shared cores. Separate readers for stored files, and more of them at gateways with a cache, gave
+2,390,000 in 160 s. Most of that gain is cache hits, which test little, so the report counts them and each rule's applications.
