@@ -1,172 +1,222 @@
 package policy
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// Departures within departureWindow of the first coincide.
-	departureWindow = 2 * time.Minute
-	// The log retains at most maxBurstCount bursts, each for at most burstLifetime.
-	maxBurstCount = 256
-	burstLifetime = 42 * day
-	// minSharedBursts is the number of bursts that two groups must share to merge.
-	minSharedBursts = 3
+	// Absences coincide when they fall into one box of two by two cells, by start and by end. Returns spread more than
+	// departures, because modems resynchronize and peers back off.
+	startCellDuration = time.Minute
+	endCellDuration   = 3 * time.Minute
+	// Shorter absences are flapping, and their two ends are not independent evidence.
+	minOutageDuration = 8 * time.Minute
+
+	// Each scanInterval, the absences that ended within absenceRetention are searched for an outage. An outage is
+	// evaluated once settleDuration has passed since its end.
+	scanInterval     = 15 * time.Minute
+	settleDuration   = 10 * time.Minute
+	absenceRetention = 75 * time.Minute
+
+	// An outage needs minCohortSize absences, plus backgroundFactor times those of an ordinary box. An ordinary box is
+	// the larger of the neighborBoxCount boxes on each side with the same end, and of the backgroundQuantile of the
+	// last backgroundScanCount scans' fullest boxes.
+	minCohortSize       = 3
+	backgroundFactor    = 2
+	neighborBoxCount    = 40
+	backgroundQuantile  = 0.8
+	backgroundScanCount = 96
+	// A peer's departures count after habitLearningDuration, when its daily ones have recurred. The first outage is
+	// recognized after backgroundDuration, when the scans have measured those departures for a day.
+	habitLearningDuration = day + time.Hour
+	backgroundDuration    = habitLearningDuration + day
+
+	// A departure is habitual if one of the peer's last departureSampleCount was within habitTolerance of the same time
+	// of day, at most habitDayCount days earlier.
+	departureSampleCount = 8
+	habitTolerance       = 2 * time.Minute
+	habitDayCount        = 7
+
+	// An outage's start and end each extend over spreadFactor median absolute deviations, plus minHalfWidth.
+	spreadFactor = 4
+	minHalfWidth = 5 * time.Second
 )
 
-// departureLog detects bursts: windows with far more departures than the peers' daily patterns explain.
+// departureLog detects outages: sets of peers that depart together and return together. Requiring both separates an
+// outage from an evening's departures and from a monitor's probe rounds, which share only one end.
 type departureLog struct {
-	windowStart time.Duration
-	// windowGroups holds the label group of each departure in the open window.
-	windowGroups  []int32
-	expectedCount float64
-	bursts        []burst
+	// peers is indexed by PeerIndex.
+	peers []peerDepartures
+	// absences is ordered by end.
+	absences []absence
+
+	firstScanTime, scanTime time.Duration
+	scanCount               int
+	// peakCounts is a ring buffer of each scan's fullest box, without the outages that the scan found.
+	peakCounts [backgroundScanCount]int32
+	boxCounts  map[box]int32
 }
 
-// burst lists the label groups that lost at least half of their online peers in one window.
-type burst struct {
-	time   time.Duration
-	groups []int32
+type peerDepartures struct {
+	// times holds the latest departures, newest first. Unused elements are 0.
+	times [departureSampleCount]time.Duration
+	// isAbsent is set from an observed departure until the peer is next online.
+	isAbsent    bool
+	isHabitual  bool
+	firstOnline time.Duration
 }
 
-func (p *Population) recordDeparture(index PeerIndex) {
+type absence struct {
+	start, end time.Duration
+	peer       PeerIndex
+	// isCandidate is set while the absence may become part of an outage's cohort.
+	isCandidate bool
+}
+
+// box identifies two by two cells by the first of them.
+type box struct{ start, end int32 }
+
+func (a *absence) listBoxes() [4]box {
+	start, end := int32(a.start/startCellDuration), int32(a.end/endCellDuration)
+	return [4]box{{start, end}, {start - 1, end}, {start, end - 1}, {start - 1, end - 1}}
+}
+
+// timeRange includes both of its limits.
+type timeRange struct{ first, last time.Duration }
+
+func (r timeRange) contains(t time.Duration) bool { return r.first <= t && t <= r.last }
+
+// outage holds the times at which its peers departed and returned.
+type outage struct{ start, end timeRange }
+
+// recordPresence logs a change of presence. It must run before the peer's status changes. A change to or from Unknown
+// has no known time, so it is neither a departure nor a return.
+func (p *Population) recordPresence(index PeerIndex, presence Presence) {
+	log, previous := &p.departures, p.statuses[index].presence
+	log.peers = extendSlice(log.peers, len(p.peers))
+	peer := &log.peers[index]
+	switch {
+	case presence == Offline && previous == Online:
+		peer.isAbsent = true
+		peer.isHabitual = p.now-peer.firstOnline < habitLearningDuration || slices.ContainsFunc(peer.times[:], func(earlier time.Duration) bool {
+			age := p.now - earlier
+			return earlier > 0 && age > day/2 && age < habitDayCount*day+day/2 && (age-age.Round(day)).Abs() <= habitTolerance
+		})
+		copy(peer.times[1:], peer.times[:])
+		peer.times[0] = p.now
+	case presence == Online:
+		if start := peer.times[0]; peer.isAbsent && previous == Offline {
+			log.absences = append(log.absences, absence{
+				start: start, end: p.now, peer: index, isCandidate: !peer.isHabitual && p.now-start >= minOutageDuration,
+			})
+		}
+		if !p.peers[index].hasBeenOnline {
+			peer.firstOnline = p.now
+		}
+		peer.isAbsent = false
+	}
+}
+
+// scanForOutages learns from the outages that have ended since the last scan, if a scan is due.
+func (p *Population) scanForOutages() {
 	log := &p.departures
-	if len(log.windowGroups) == 0 {
-		log.windowStart = p.now
-		log.expectedCount = max(p.onlineHazard[getSlot(p.now)], 0) * departureWindow.Hours()
-	}
-	log.windowGroups = append(log.windowGroups, p.peers[index].labels.group)
-}
-
-// closeDepartureWindow ends the open window if it is due, and logs it if it is a burst. A departure of most online
-// peers is not logged, because it distinguishes no groups.
-func (p *Population) closeDepartureWindow() {
-	log := &p.departures
-	if len(log.windowGroups) == 0 || p.now-log.windowStart < departureWindow {
+	if p.now/scanInterval == log.scanTime/scanInterval || len(log.peers) == 0 {
 		return
 	}
-	departed := log.windowGroups
-	log.windowGroups = log.windowGroups[:0]
-	threshold := 1 + 2*log.expectedCount + 3*math.Sqrt(log.expectedCount)
-	if float64(len(departed)) <= threshold || len(departed) > p.onlineCount {
-		return
+	if log.scanCount == 0 {
+		log.firstScanTime = p.now
 	}
-	slices.Sort(departed)
-	var groups []int32
-	for start, end := 0, 0; start < len(departed); start = end {
-		for end < len(departed) && departed[end] == departed[start] {
-			end++
-		}
-		if int32(end-start) >= p.onlineLabelGroups.getCount(departed[start]) {
-			groups = append(groups, departed[start])
-		}
+	ends := timeRange{log.scanTime - settleDuration, p.now - settleDuration}
+	log.countBoxes(ends.first - 2*endCellDuration)
+	peak, hasLearned := log.findFullestBox(ends), false
+	for p.now-log.firstScanTime >= backgroundDuration && log.isSignificant(peak) {
+		p.learnFromOutage(log.extractOutage(peak))
+		peak, hasLearned = log.findFullestBox(ends), true
 	}
-	if len(groups) < 2 {
-		return
+	log.peakCounts[log.scanCount%backgroundScanCount] = log.boxCounts[peak]
+	log.scanTime, log.scanCount = p.now, log.scanCount+1
+	log.absences = slices.DeleteFunc(log.absences, func(a absence) bool { return p.now-a.end > absenceRetention })
+	if hasLearned {
+		p.learnGroups()
 	}
-	if len(log.bursts) == maxBurstCount {
-		log.bursts = slices.Delete(log.bursts, 0, 1)
-	}
-	log.bursts = append(log.bursts, burst{time: log.windowStart, groups: groups})
 }
 
-// groupEvidence is the state of one label group during mergeGroups.
-type groupEvidence struct {
-	burstIndexes    []int32
-	memberCount     int
-	sharedCount     int
-	hasDeclaredZone bool
-	isAssigned      bool
-}
-
-// mergeGroups recomputes every label group's representative from the retained bursts, so a merge ends when its
-// evidence does. A group joins only a representative with which it shares bursts directly, and a merged group never
-// represents another, so no transitive chain forms. No merged group has more than half of the members.
-func (p *Population) mergeGroups() {
-	log, groups := &p.departures, p.labels.groups
-	log.bursts = slices.DeleteFunc(log.bursts, func(b burst) bool { return p.now-b.time > burstLifetime })
-	for group := range groups {
-		groups[group].representative = int32(group)
+func (log *departureLog) countBoxes(minEnd time.Duration) {
+	if log.boxCounts == nil {
+		log.boxCounts = map[box]int32{}
 	}
-	evidence, memberCount := p.collectEvidence()
-	var order []int32
-	groupCount := 0
-	for group := range evidence {
-		if evidence[group].memberCount > 0 {
-			groupCount++
-		}
-		if evidence[group].memberCount > 0 && len(evidence[group].burstIndexes) >= minSharedBursts {
-			order = append(order, int32(group))
-		} else {
-			evidence[group].isAssigned = true
-		}
-	}
-	slices.SortStableFunc(order, func(a, b int32) int {
-		return cmp.Or(cmp.Compare(evidence[b].memberCount, evidence[a].memberCount),
-			cmp.Compare(len(evidence[b].burstIndexes), len(evidence[a].burstIndexes)))
-	})
-	for _, representative := range order {
-		own := &evidence[representative]
-		if own.isAssigned {
-			continue
-		}
-		own.isAssigned = true
-		for _, group := range log.listCorrelatedGroups(evidence, representative) {
-			other := &evidence[group]
-			// A merged group takes the representative's zone, which must not override a declared one.
-			isCompatible := groups[group].zone == groups[representative].zone || !other.hasDeclaredZone
-			if isCompatible && groupCount > minLearnedGroupCount && 2*(own.memberCount+other.memberCount) <= memberCount {
-				groups[group].representative, other.isAssigned = representative, true
-				own.memberCount += other.memberCount
-				groupCount--
+	clear(log.boxCounts)
+	for index := range log.absences {
+		if a := &log.absences[index]; a.isCandidate && a.end >= minEnd {
+			for _, key := range a.listBoxes() {
+				log.boxCounts[key]++
 			}
 		}
 	}
 }
 
-func (p *Population) collectEvidence() (evidence []groupEvidence, memberCount int) {
-	evidence = make([]groupEvidence, len(p.labels.groups))
-	for index := range p.peers {
-		labels := &p.peers[index].labels
-		group := &evidence[labels.group]
-		group.hasDeclaredZone = group.hasDeclaredZone || labels.hasDeclaredZone
-		if p.statuses[index].isMember {
-			group.memberCount++
-			memberCount++
-		}
-	}
-	for burstIndex, b := range p.departures.bursts {
-		for _, group := range b.groups {
-			evidence[group].burstIndexes = append(evidence[group].burstIndexes, int32(burstIndex))
-		}
-	}
-	return evidence, memberCount
-}
-
-// listCorrelatedGroups returns the unassigned groups that share at least minSharedBursts with representative, and
-// at least half of the mean of the two groups' burst counts.
-func (log *departureLog) listCorrelatedGroups(evidence []groupEvidence, representative int32) []int32 {
-	ownBursts := evidence[representative].burstIndexes
-	var neighbors []int32
-	for _, burstIndex := range ownBursts {
-		for _, group := range log.bursts[burstIndex].groups {
-			if other := &evidence[group]; !other.isAssigned {
-				if other.sharedCount++; other.sharedCount == 1 {
-					neighbors = append(neighbors, group)
+// findFullestBox returns the first of the fullest boxes that hold a candidate whose end is within ends.
+func (log *departureLog) findFullestBox(ends timeRange) (fullest box) {
+	var fullestCount int32
+	for index := range log.absences {
+		if a := &log.absences[index]; a.isCandidate && ends.contains(a.end) {
+			for _, key := range a.listBoxes() {
+				if count := log.boxCounts[key]; count > fullestCount {
+					fullest, fullestCount = key, count
 				}
 			}
 		}
 	}
-	correlated := neighbors[:0]
-	for _, group := range neighbors {
-		other := &evidence[group]
-		if other.sharedCount >= minSharedBursts && 4*other.sharedCount >= len(ownBursts)+len(other.burstIndexes) {
-			correlated = append(correlated, group)
-		}
-		other.sharedCount = 0
+	return fullest
+}
+
+// isSignificant compares a box with its neighbors, which rise with a morning's returns, and with earlier scans, which
+// rise with the population and with synchronized observation.
+func (log *departureLog) isSignificant(key box) bool {
+	peaks := log.peakCounts
+	slices.Sort(peaks[:])
+	background := peaks[int(math.Round(backgroundQuantile*backgroundScanCount))]
+	// The nearest boxes may hold stragglers of the same outage.
+	for offset := int32(4); offset <= neighborBoxCount; offset++ {
+		background = max(background, log.boxCounts[box{key.start - offset, key.end}], log.boxCounts[box{key.start + offset, key.end}])
 	}
-	return correlated
+	return log.boxCounts[key] >= minCohortSize+backgroundFactor*background
+}
+
+// extractOutage returns the outage whose absences dominate the box, and removes them and the box from the candidates.
+func (log *departureLog) extractOutage(key box) outage {
+	isInBox := func(a *absence) bool {
+		boxes := a.listBoxes()
+		return slices.Contains(boxes[:], key)
+	}
+	var starts, ends []time.Duration
+	for index := range log.absences {
+		if a := &log.absences[index]; a.isCandidate && isInBox(a) {
+			starts, ends = append(starts, a.start), append(ends, a.end)
+		}
+	}
+	result := outage{start: estimateRange(starts), end: estimateRange(ends)}
+	for index := range log.absences {
+		if a := &log.absences[index]; a.isCandidate && (isInBox(a) || result.start.contains(a.start) && result.end.contains(a.end)) {
+			a.isCandidate = false
+			for _, other := range a.listBoxes() {
+				log.boxCounts[other] = max(log.boxCounts[other]-1, 0)
+			}
+		}
+	}
+	return result
+}
+
+// estimateRange returns the range around the median of times, which it overwrites. Outliers do not widen it.
+func estimateRange(times []time.Duration) timeRange {
+	slices.Sort(times)
+	median := times[len(times)/2]
+	for index := range times {
+		times[index] = (times[index] - median).Abs()
+	}
+	slices.Sort(times)
+	halfWidth := minHalfWidth + spreadFactor*times[len(times)/2]
+	return timeRange{median - halfWidth, median + halfWidth}
 }

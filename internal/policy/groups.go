@@ -2,102 +2,146 @@ package policy
 
 import (
 	"fmt"
-	"math"
-	"math/cmplx"
 	"strings"
+	"time"
 )
 
 const (
 	unknownZone int32 = 0
+	noLabel     int32 = -1
 
 	// minLearnedGroupCount is the number of groups below which learning combines none. It is one more than uploads
 	// need, so that they continue while one group is offline.
 	minLearnedGroupCount = RequiredGroupCount + 1
+	// evidenceLifetime is the time after which a learned label lapses, unless another outage confirms it. It equals
+	// the retention of the stored history, so a restarted coordinator learns the same labels.
+	evidenceLifetime = 56 * day
 
-	// A zone is inferred from at least minInferenceHours of history whose daily amplitude, as a probability, is at
-	// least minDailyAmplitude.
-	minInferenceHours = 72
-	minDailyAmplitude = 0.15
-	// inferredZoneCount zones of equal width, with IDs from 1, hold the peers that match no declared zone.
-	inferredZoneCount = 4
-	// A peer joins a zone whose daily peak is within joinZoneHours of its own, and stays until they differ by
-	// leaveZoneHours.
-	joinZoneHours  = 3
-	leaveZoneHours = 5
+	// Prefixes keep the names of declared, undeclared and learned networks distinct.
+	declaredNetworkPrefix = "/"
+	ownNetworkPrefix      = "#"
+	learnedNetworkPrefix  = "~outage-"
+	declaredZonePrefix    = "UTC"
 )
 
-// peerLabels are a peer's indexes into the labelTable.
+// learnedLabel is a zone or network that an outage has shown, with the time of that evidence.
+type learnedLabel struct {
+	label int32
+	time  time.Duration
+}
+
+var noLearnedLabel = learnedLabel{label: noLabel}
+
+// peerLabels are a peer's indexes into the labelTable. Those that a peer lacks are noLabel.
 type peerLabels struct {
-	// zone is declared if hasDeclaredZone is set, else inferred or unknownZone.
-	zone            int32
-	hasDeclaredZone bool
-	network         int32
-	// group is the label group: the combination of zone and network, before merging.
-	group int32
+	// group is the combination of zone and network that is in effect.
+	group      int32
+	isDeclared bool
+
+	declaredZone, declaredNetwork int32
+	learnedZone, learnedNetwork   learnedLabel
+	// excludedZone had an outage during which the peer was online.
+	excludedZone learnedLabel
+	// suspectedNetwork had an outage in which the peer took part, against its declaration.
+	suspectedNetwork learnedLabel
+}
+
+func (l *peerLabels) getNetwork() int32 {
+	if l.learnedNetwork.label != noLabel {
+		return l.learnedNetwork.label
+	}
+	return l.declaredNetwork
+}
+
+// getAnchoredZone returns the zone that an outage has shown, else the declared one.
+func (l *peerLabels) getAnchoredZone() int32 {
+	if l.learnedZone.label != noLabel {
+		return l.learnedZone.label
+	}
+	return l.declaredZone
 }
 
 // labelTable assigns IDs to zones, networks and their combinations, in order of first use.
 type labelTable struct {
-	zoneByMinutes map[int]int32
-	zoneNames     []string
-	networkByName map[string]int32
-	// networkNames start with "/" for a declared network and "#" for a peer's own, so they cannot collide.
-	networkNames  []string
-	groupByLabels map[[2]int32]int32
-	groups        []labelGroup
-}
-
-type labelGroup struct {
-	zone, network int32
-	// representative is the group whose factors this group's peers have: itself, unless it was merged.
-	representative int32
+	zoneByName, networkByName map[string]int32
+	zoneNames, networkNames   []string
+	groupByLabels             map[[2]int32]int32
+	groups                    []Factors
+	// defaultZone is the zone of a peer about which nothing is known.
+	defaultZone int32
 }
 
 func newLabelTable() labelTable {
-	table := labelTable{
-		zoneByMinutes: map[int]int32{},
-		zoneNames:     []string{"unknown"},
-		networkByName: map[string]int32{},
-		groupByLabels: map[[2]int32]int32{},
-	}
-	for index := range inferredZoneCount {
-		table.zoneNames = append(table.zoneNames, fmt.Sprintf("peak-%02dh", index*slotCount/inferredZoneCount))
-	}
+	table := labelTable{zoneByName: map[string]int32{}, networkByName: map[string]int32{}, groupByLabels: map[[2]int32]int32{}}
+	table.internZone("unknown")
 	return table
 }
 
+// applySpec records a declaration. A changed declaration replaces what was learned about the previous one.
 func (t *labelTable) applySpec(labels *peerLabels, index PeerIndex, spec PeerSpec) {
+	declaredZone, networkName := noLabel, declaredNetworkPrefix+strings.ToLower(strings.TrimSpace(spec.Network))
 	if spec.HasTimeZone {
-		labels.zone = t.internZone(spec.TimeZoneMinutes)
-	} else if labels.hasDeclaredZone {
-		labels.zone = unknownZone
+		declaredZone = t.internZone(formatZoneName(spec.TimeZoneMinutes))
 	}
-	labels.hasDeclaredZone = spec.HasTimeZone
-	name := "/" + strings.ToLower(strings.TrimSpace(spec.Network))
-	if name == "/" {
-		name = fmt.Sprintf("#%d", index)
+	if networkName == declaredNetworkPrefix {
+		networkName = fmt.Sprint(ownNetworkPrefix, index)
 	}
-	network, exists := t.networkByName[name]
-	if !exists {
-		network = int32(len(t.networkNames))
-		t.networkByName[name], t.networkNames = network, append(t.networkNames, name)
+	declaredNetwork, zone, network := t.internNetwork(networkName), unknownZone, noLabel
+	if labels.isDeclared {
+		zone, network = t.groups[labels.group].Zone, t.groups[labels.group].Network
 	}
-	labels.network, labels.group = network, t.internGroup(labels.zone, network)
+	if !labels.isDeclared || declaredZone != labels.declaredZone {
+		labels.declaredZone, labels.learnedZone, labels.excludedZone = declaredZone, noLearnedLabel, noLearnedLabel
+		if zone = declaredZone; zone == noLabel {
+			zone = t.defaultZone
+		}
+	}
+	if !labels.isDeclared || declaredNetwork != labels.declaredNetwork {
+		labels.declaredNetwork, labels.learnedNetwork, labels.suspectedNetwork = declaredNetwork, noLearnedLabel, noLearnedLabel
+		network = declaredNetwork
+	}
+	labels.group, labels.isDeclared = t.internGroup(zone, network), true
 }
 
-func (t *labelTable) internZone(minutes int) int32 {
-	minutes %= 24 * 60
-	zone, exists := t.zoneByMinutes[minutes]
-	if !exists {
-		sign, magnitude := '+', minutes
-		if minutes < 0 {
-			sign, magnitude = '-', -minutes
-		}
-		zone = int32(len(t.zoneNames))
-		t.zoneByMinutes[minutes] = zone
-		t.zoneNames = append(t.zoneNames, fmt.Sprintf("UTC%c%02d:%02d", sign, magnitude/60, magnitude%60))
+func formatZoneName(minutes int) string {
+	sign, magnitude := '+', minutes%(24*60)
+	if magnitude < 0 {
+		sign, magnitude = '-', -magnitude
 	}
-	return zone
+	return fmt.Sprintf("%s%c%02d:%02d", declaredZonePrefix, sign, magnitude/60, magnitude%60)
+}
+
+func internName(name string, indexByName map[string]int32, names *[]string) int32 {
+	index, exists := indexByName[name]
+	if !exists {
+		index = int32(len(*names))
+		indexByName[name], *names = index, append(*names, name)
+	}
+	return index
+}
+
+func (t *labelTable) internZone(name string) int32 {
+	return internName(name, t.zoneByName, &t.zoneNames)
+}
+
+func (t *labelTable) internNetwork(name string) int32 {
+	return internName(name, t.networkByName, &t.networkNames)
+}
+
+func (t *labelTable) addLearnedZone() int32 {
+	return t.internZone(fmt.Sprint("outage-", len(t.zoneNames)))
+}
+
+func (t *labelTable) addLearnedNetwork() int32 {
+	return t.internNetwork(fmt.Sprint(learnedNetworkPrefix, len(t.networkNames)))
+}
+
+func (t *labelTable) isDeclaredZone(zone int32) bool {
+	return strings.HasPrefix(t.zoneNames[zone], declaredZonePrefix)
+}
+
+func (t *labelTable) isDeclaredNetwork(network int32) bool {
+	return strings.HasPrefix(t.networkNames[network], declaredNetworkPrefix)
 }
 
 func (t *labelTable) internGroup(zone, network int32) int32 {
@@ -105,132 +149,56 @@ func (t *labelTable) internGroup(zone, network int32) int32 {
 	if !exists {
 		group = int32(len(t.groups))
 		t.groupByLabels[[2]int32{zone, network}] = group
-		t.groups = append(t.groups, labelGroup{zone: zone, network: network, representative: group})
+		t.groups = append(t.groups, Factors{Group: group, Zone: zone, Network: network})
 	}
 	return group
 }
 
-func (t *labelTable) getFactors(group int32) Factors {
-	representative := t.groups[group].representative
-	return Factors{Group: representative, Zone: t.groups[representative].zone, Network: t.groups[representative].network}
-}
+func (t *labelTable) getFactors(group int32) Factors { return t.groups[group] }
 
 func (t *labelTable) formatGroupName(factors Factors) string {
 	return t.zoneNames[factors.Zone] + t.networkNames[factors.Network]
 }
 
-// learnGroups recomputes every peer's factors from its declaration and the history. It runs once a day.
+// learnGroups recomputes every peer's factors from its declaration, the outages and its daily pattern. It runs once a
+// day and after each outage. If the result has too few groups, the declarations apply instead.
 func (p *Population) learnGroups() {
-	zones := p.inferZones()
-	var inferredGroups, declaredGroups distinctCounter
-	for index := range p.peers {
-		if labels := &p.peers[index].labels; p.statuses[index].isMember {
-			inferredGroups.add(p.labels.internGroup(zones[index], labels.network), 1)
-			declaredGroups.add(p.labels.internGroup(labels.getDeclaredZone(), labels.network), 1)
-		}
-	}
-	isInferenceSafe := inferredGroups.distinctCount >= min(declaredGroups.distinctCount, minLearnedGroupCount)
 	for index := range p.peers {
 		labels := &p.peers[index].labels
-		if !isInferenceSafe {
-			zones[index] = labels.getDeclaredZone()
+		for _, learned := range [...]*learnedLabel{&labels.learnedZone, &labels.learnedNetwork, &labels.excludedZone, &labels.suspectedNetwork} {
+			if p.now-learned.time > evidenceLifetime {
+				*learned = noLearnedLabel
+			}
 		}
-		if zones[index] != labels.zone {
+	}
+	zones := p.inferZones()
+	getLearned := func(index int) (zone, network int32) { return zones[index], p.peers[index].labels.getNetwork() }
+	getDeclared := func(index int) (zone, network int32) {
+		labels := &p.peers[index].labels
+		return max(labels.declaredZone, unknownZone), labels.declaredNetwork
+	}
+	getLabels := getLearned
+	if p.countMemberGroups(getLearned) < p.countMemberGroups(getDeclared) {
+		getLabels, p.labels.defaultZone = getDeclared, unknownZone
+	}
+	for index := range p.peers {
+		zone, network := getLabels(index)
+		if profile := &p.profiles[index]; profile.factors.Zone != zone || profile.factors.Network != network {
+			group := p.labels.internGroup(zone, network)
 			p.removeFromTotals(PeerIndex(index))
-			labels.zone, labels.group = zones[index], p.labels.internGroup(zones[index], labels.network)
+			p.peers[index].labels.group, profile.factors = group, p.labels.getFactors(group)
 			p.addToTotals(PeerIndex(index))
 		}
 	}
-	p.mergeGroups()
-	for index := range p.peers {
-		if factors := p.labels.getFactors(p.peers[index].labels.group); factors != p.profiles[index].factors {
-			p.removeFromTotals(PeerIndex(index))
-			p.profiles[index].factors = factors
-			p.addToTotals(PeerIndex(index))
-		}
-	}
 }
 
-func (l *peerLabels) getDeclaredZone() int32 {
-	if l.hasDeclaredZone {
-		return l.zone
-	}
-	return unknownZone
-}
-
-// inferZones returns each peer's zone. A peer without a declared zone joins the declared zone whose members peak
-// at the nearest time of day, so that one real zone is not counted twice, or else a coarse zone named by its peak.
-func (p *Population) inferZones() []int32 {
-	zoneCycles := make([]complex128, len(p.labels.zoneNames))
-	for index := range inferredZoneCount {
-		zoneCycles[1+index] = cmplx.Rect(1, 2*math.Pi*float64(index)/inferredZoneCount)
-	}
-	for index := range p.peers {
-		if peer := &p.peers[index]; peer.labels.hasDeclaredZone && p.statuses[index].isMember {
-			zoneCycles[peer.labels.zone] += peer.computeDailyCycle()
+// countMemberGroups returns the number of groups that have a member, up to minLearnedGroupCount.
+func (p *Population) countMemberGroups(getLabels func(index int) (zone, network int32)) int {
+	groups := map[[2]int32]bool{}
+	for index := 0; index < len(p.peers) && len(groups) < minLearnedGroupCount; index++ {
+		if zone, network := getLabels(index); p.statuses[index].isMember {
+			groups[[2]int32{zone, network}] = true
 		}
 	}
-	zones := make([]int32, len(p.peers))
-	for index := range p.peers {
-		peer := &p.peers[index]
-		zones[index] = peer.labels.zone
-		if peer.labels.hasDeclaredZone {
-			continue
-		}
-		cycle := peer.computeDailyCycle()
-		if cycle == 0 || computePeakDistance(cycle, zoneCycles[peer.labels.zone]) < leaveZoneHours {
-			continue
-		}
-		const firstDeclaredZone = 1 + inferredZoneCount
-		if zone, hours := findNearestPeak(cycle, zoneCycles[firstDeclaredZone:]); hours <= joinZoneHours {
-			zones[index] = firstDeclaredZone + zone
-		} else {
-			zone, _ = findNearestPeak(cycle, zoneCycles[1:firstDeclaredZone])
-			zones[index] = 1 + zone
-		}
-	}
-	return zones
-}
-
-var slotPhasors = func() (phasors [slotCount]complex128) {
-	for slot := range phasors {
-		phasors[slot] = cmplx.Rect(1, 2*math.Pi*(float64(slot)+0.5)/slotCount)
-	}
-	return phasors
-}()
-
-// computeDailyCycle returns the 24-hour Fourier component of the peer's online fraction, whose phase is the time of
-// its daily peak, or 0 if the history is too short or too flat.
-func (r *peerRecord) computeDailyCycle() (cycle complex128) {
-	if r.forecast.observedHours < minInferenceHours {
-		return 0
-	}
-	for slot, observedHours := range r.history.observedHours {
-		if observedHours == 0 {
-			return 0
-		}
-		cycle += slotPhasors[slot] * complex(float64(r.history.onlineHours[slot]/observedHours)*2/slotCount, 0)
-	}
-	if cmplx.Abs(cycle) < minDailyAmplitude {
-		return 0
-	}
-	return cycle
-}
-
-// computePeakDistance returns the hours between two cycles' peaks, or infinity if other has no peak.
-func computePeakDistance(cycle, other complex128) float64 {
-	if other == 0 {
-		return math.Inf(1)
-	}
-	return math.Abs(cmplx.Phase(cycle*cmplx.Conj(other))) * 12 / math.Pi
-}
-
-func findNearestPeak(cycle complex128, others []complex128) (nearest int32, nearestHours float64) {
-	nearestHours = math.Inf(1)
-	for index, other := range others {
-		if hours := computePeakDistance(cycle, other); hours < nearestHours {
-			nearest, nearestHours = int32(index), hours
-		}
-	}
-	return nearest, nearestHours
+	return len(groups)
 }

@@ -2,7 +2,7 @@ package policy
 
 import (
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -25,8 +25,8 @@ func TestGroupNamesFollowLabels(t *testing.T) {
 
 func TestZoneIsInferredFromDailyPattern(t *testing.T) {
 	population := NewPopulation(defaultSettings)
-	const declared, similar, opposite, alsoOpposite, flat = 0, 1, 2, 3, 4
-	startHours, lengthHours := []int{8, 9, 22, 23, 0}, []int{14, 14, 14, 13, 24}
+	const declared, office, opposite, alsoOpposite, flat = 0, 1, 2, 3, 4
+	startHours, lengthHours := []int{12, 9, 23, 0, 0}, []int{12, 8, 12, 13, 24}
 	population.AddPeer(newSpec(1, ""))
 	for range 4 {
 		population.AddPeer(PeerSpec{})
@@ -35,17 +35,53 @@ func TestZoneIsInferredFromDailyPattern(t *testing.T) {
 		return isInDailyPeriod(now, startHours[index], lengthHours[index])
 	}
 	getZone := func(index PeerIndex) int32 { return population.GetFactors(index).Zone }
-	if replaySchedule(population, 2*day, time.Hour, isOnline); getZone(similar) != unknownZone {
-		t.Error("a zone was inferred from two days")
+	if replaySchedule(population, 2*day, time.Hour, isOnline); getZone(opposite) != getZone(declared) {
+		t.Error("a second zone was inferred from two days")
 	}
-	replaySchedule(population, 7*day, time.Hour, isOnline)
-	if getZone(similar) != getZone(declared) || getZone(flat) != unknownZone ||
-		getZone(opposite) != getZone(alsoOpposite) || getZone(opposite) == getZone(declared) || getZone(opposite) == unknownZone {
-		t.Errorf("zones are %d %d %d %d %d", getZone(declared), getZone(similar), getZone(opposite), getZone(alsoOpposite), getZone(flat))
+	replaySchedule(population, 8*day, time.Hour, isOnline)
+	if getZone(office) != getZone(declared) || getZone(flat) != getZone(declared) ||
+		getZone(opposite) != getZone(alsoOpposite) || getZone(opposite) == getZone(declared) {
+		t.Errorf("zones are %d %d %d %d %d", getZone(declared), getZone(office), getZone(opposite), getZone(alsoOpposite), getZone(flat))
 	}
-	startHours[similar] = 12
-	if replaySchedule(population, 90*day, time.Hour, isOnline); getZone(similar) != getZone(declared) {
-		t.Error("a shift of three hours changed the inferred zone")
+	if newcomer := population.AddPeer(PeerSpec{}); getZone(newcomer) != getZone(declared) {
+		t.Errorf("a newcomer is in zone %d; expected the largest, %d", getZone(newcomer), getZone(declared))
+	}
+}
+
+func TestHabitsAndNoiseDoNotSplitZone(t *testing.T) {
+	population, random := NewPopulation(defaultSettings), rand.New(rand.NewPCG(1, 2))
+	states := make([]bool, 200)
+	for range states {
+		population.AddPeer(PeerSpec{})
+	}
+	replaySchedule(population, 10*day+20*time.Hour, time.Hour, func(index int, now time.Duration) bool {
+		if habit := index % 6; habit < 3 {
+			return isInDailyPeriod(now, []int{9, 18, 20}[habit], []int{8, 5, 6}[habit])
+		}
+		states[index] = states[index] != (random.IntN(5) == 0)
+		return states[index]
+	})
+	for index := range PeerIndex(len(states)) {
+		if zone := population.GetFactors(index).Zone; zone != unknownZone {
+			t.Fatalf("peer %d is in zone %s; expected one zone for all peers", index, population.labels.zoneNames[zone])
+		}
+	}
+}
+
+func TestNetworksLocateZones(t *testing.T) {
+	population := NewPopulation(defaultSettings)
+	const peerCount, networkCount = 160, 4
+	for index := range peerCount {
+		population.AddPeer(PeerSpec{Network: fmt.Sprint("network-", index%networkCount)})
+	}
+	// Networks 0 and 1 are 5 hours from networks 2 and 3, which is less than the spread of the habits within each.
+	replaySchedule(population, 5*day, time.Hour, func(index int, now time.Duration) bool {
+		return isInDailyPeriod(now, 8+5*(index%networkCount/2)+index/networkCount%7, 8)
+	})
+	for index := range PeerIndex(peerCount) {
+		if isSame := population.GetFactors(index).Zone == population.GetFactors(0).Zone; isSame != (index%networkCount < 2) {
+			t.Fatalf("peer %d is in %s and peer 0 in %s", index, population.GetGroupName(index), population.GetGroupName(0))
+		}
 	}
 }
 
@@ -57,53 +93,5 @@ func TestZoneInferenceKeepsThreeGroups(t *testing.T) {
 	replaySchedule(population, 7*day+12*time.Hour, time.Hour, func(_ int, now time.Duration) bool { return isInDailyPeriod(now, 8, 14) })
 	if groupCount := population.CountOnlineGroups(); groupCount != 3 {
 		t.Errorf("%d groups are online; expected 3", groupCount)
-	}
-}
-
-// replayOutages takes the peers of each outage offline for an hour, one outage per 31 hours, then runs the daily update.
-func replayOutages(population *Population, outages [][]int) {
-	const period = 31 * time.Hour
-	start := population.now
-	replaySchedule(population, start+time.Duration(len(outages)+1)*period, time.Hour, func(index int, now time.Duration) bool {
-		outageIndex := int((now-start)/period) - 1
-		return (now-start)%period != 0 || outageIndex < 0 || outageIndex >= len(outages) || !slices.Contains(outages[outageIndex], index)
-	})
-}
-
-func newSingleZonePopulation(peerCount int) *Population {
-	population := NewPopulation(defaultSettings)
-	for index := range peerCount {
-		addOnlinePeer(population, newSpec(0, fmt.Sprint("network-", index)))
-	}
-	return population
-}
-
-func TestCoincidingDeparturesMergeGroupsUntilEvidenceExpires(t *testing.T) {
-	population := newSingleZonePopulation(20)
-	if replayOutages(population, slices.Repeat([][]int{{0, 1, 2, 3}}, 2)); population.CountOnlineGroups() != 20 {
-		t.Error("two outages merged groups")
-	}
-	replayOutages(population, [][]int{{0, 1, 2, 3}})
-	if population.GetFactors(0) != population.GetFactors(3) || population.CountOnlineGroups() != 17 {
-		t.Errorf("%d groups are online; expected peers 0 to 3 in one of 17", population.CountOnlineGroups())
-	}
-	if population.Advance(population.now + burstLifetime); population.CountOnlineGroups() != 20 {
-		t.Error("the merge outlived its evidence")
-	}
-}
-
-func TestMergesFormNoChain(t *testing.T) {
-	population := newSingleZonePopulation(30)
-	replayOutages(population, slices.Repeat([][]int{{0, 1, 2, 3}, {2, 3, 4, 5}, {4, 5, 6, 7}, {6, 7, 8, 9}}, 4))
-	if population.GetFactors(0) != population.GetFactors(1) || population.GetFactors(0) == population.GetFactors(9) {
-		t.Error("expected peer 0 in a group with peer 1 and without peer 9")
-	}
-}
-
-func TestMergesKeepEnoughGroups(t *testing.T) {
-	population := newSingleZonePopulation(6)
-	replayOutages(population, slices.Repeat([][]int{{0, 1, 2}, {3, 4, 5}}, 8))
-	if groupCount := population.CountOnlineGroups(); groupCount != minLearnedGroupCount {
-		t.Errorf("%d groups are online; expected %d", groupCount, minLearnedGroupCount)
 	}
 }

@@ -34,10 +34,8 @@ type Population struct {
 	// candidates lists the online peers that accept new data.
 	candidates                                         []PeerIndex
 	candidateGroups, candidateZones, candidateNetworks distinctCounter
-	onlineGroups, onlineLabelGroups                    distinctCounter
+	onlineGroups                                       distinctCounter
 	onlineCount                                        int
-	// onlineHazard is the expected number of departures per hour in each slot, among the online peers.
-	onlineHazard [slotCount]float64
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
 }
@@ -127,6 +125,7 @@ func (p *Population) Observe(index PeerIndex, presence Presence, now time.Durati
 	if status.presence == presence {
 		return
 	}
+	p.recordPresence(index, presence)
 	p.recordHistory(index)
 	status.absence = p.getAbsence(index)
 	switch {
@@ -137,7 +136,6 @@ func (p *Population) Observe(index PeerIndex, presence Presence, now time.Durati
 		peer.hasBeenOnline, status.absence = true, 0
 	case presence == Offline && status.presence == Online:
 		peer.history.departures[getSlot(p.now)]++
-		p.recordDeparture(index)
 	}
 	p.removeFromTotals(index)
 	status.presence, status.changedAt = presence, p.now
@@ -153,7 +151,7 @@ func (p *Population) Advance(now time.Duration) {
 	}
 	previous := p.now
 	p.now = now
-	p.closeDepartureWindow()
+	p.scanForOutages()
 	lastTick := int64(now / refreshTick)
 	for tick := max(int64(previous/refreshTick), lastTick-refreshBatchCount) + 1; tick <= lastTick; tick++ {
 		for index := PeerIndex(tick % refreshBatchCount); int(index) < len(p.peers); index += refreshBatchCount {
@@ -251,10 +249,6 @@ func (p *Population) adjustTotals(index PeerIndex, delta int32) {
 	}
 	p.onlineCount += int(delta)
 	p.onlineGroups.add(profile.factors.Group, delta)
-	p.onlineLabelGroups.add(peer.labels.group, delta)
-	for slot := range p.onlineHazard {
-		p.onlineHazard[slot] += float64(delta) * float64(peer.forecast.hazard[slot])
-	}
 	if peer.isAccepting {
 		p.candidateGroups.add(profile.factors.Group, delta)
 		p.candidateZones.add(profile.factors.Zone, delta)
@@ -276,13 +270,6 @@ func (c *distinctCounter) add(value, delta int32) {
 	if c.counts[value] += delta; c.counts[value] == 0 {
 		c.distinctCount--
 	}
-}
-
-func (c *distinctCounter) getCount(value int32) int32 {
-	if int(value) < len(c.counts) {
-		return c.counts[value]
-	}
-	return 0
 }
 
 // extendSlice appends zero values until values has at least length elements.

@@ -24,6 +24,7 @@ func NewRootCommand() *cobra.Command {
 		newCatalogCommand(),
 		newCheckCommand(),
 		newDemoCommand(),
+		newGroupsCommand(),
 		newImportHistoryCommand(),
 		newLoadCommand(),
 		newMergeCommand(),

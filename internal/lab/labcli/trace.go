@@ -38,6 +38,7 @@ func newTraceGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.PeerCount, "peers", options.PeerCount, "members at any time; turnover adds more")
 	flags.IntVar(&options.Days, "days", options.Days, "length of the trace")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generator")
+	flags.BoolVar(&options.HasTrueLabels, "true-labels", false, "declare every peer's true time zone and ISP; by default 4% are missing and 2% wrong")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory that receives peers.csv and sessions.csv")
 	cobra.CheckErr(command.MarkFlagRequired("output-directory"))
 	return command

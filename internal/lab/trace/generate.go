@@ -45,6 +45,8 @@ type GenerateOptions struct {
 	PeerCount int
 	Days      int
 	Seed      uint64
+	// HasTrueLabels makes every peer declare its true time zone and ISP. The sessions stay the same.
+	HasTrueLabels bool
 }
 
 // Validate returns an error that names the first option that is out of range.
@@ -67,6 +69,7 @@ func Generate(options GenerateOptions) *Trace {
 		return result
 	}
 	g := &generator{random: rand.New(rand.NewPCG(options.Seed, 0x6765_6e65)), endHour: result.Duration.Hours()}
+	g.hasTrueLabels = options.HasTrueLabels
 	for range zoneMinutes {
 		zone := zoneSchedule{holidays: g.drawIntervals(meanHoursBetweenPublicHolidays, 3*hoursPerDay, 0.3)}
 		for network := range zone.outages {
@@ -99,6 +102,8 @@ type generator struct {
 	random  *rand.Rand
 	endHour float64
 	zones   []zoneSchedule
+
+	hasTrueLabels bool
 }
 
 func (g *generator) generatePeer(id string, membership interval) Peer {
@@ -109,6 +114,9 @@ func (g *generator) generatePeer(id string, membership interval) Peer {
 		UplinkBytesPerSecond: uplinkMbits[g.drawIndex(uplinkWeights)] * bytesPerMegabit,
 	}
 	g.declareLabels(&peer, zone, network)
+	if g.hasTrueLabels {
+		peer.TimeZoneMinutes, peer.HasTimeZone, peer.ISP = zoneMinutes[zone], true, formatISP(zone, network)
+	}
 
 	kind := peerKind(g.drawIndex(kindWeights))
 	activity := g.drawActivity(kind, float64(zoneMinutes[zone])/60)
@@ -139,9 +147,11 @@ func (g *generator) declareLabels(peer *Peer, zone, network int) {
 		if draw < missingLabelShare+wrongLabelShare {
 			network = (network + 1 + g.random.IntN(networksPerZone-1)) % networksPerZone
 		}
-		peer.ISP = fmt.Sprintf("isp-%c%d", 'a'+zone, network)
+		peer.ISP = formatISP(zone, network)
 	}
 }
+
+func formatISP(zone, network int) string { return fmt.Sprintf("isp-%c%d", 'a'+zone, network) }
 
 // markWipes marks the first session after each event of a Poisson process.
 func (g *generator) markWipes(sessions []Session) {
