@@ -57,6 +57,7 @@ type peerFlags struct {
 	timeZone       string
 	network        string
 	sendDelay      time.Duration
+	linkCount      int
 }
 
 func (f *peerFlags) addFlags(command *cobra.Command) {
@@ -68,6 +69,7 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
 	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
 	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
+	flags.IntVar(&f.linkCount, "gateway-links", 2, "gateways to stay connected to; at least 2 are used")
 	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
 	cobra.CheckErr(flags.MarkHidden("send-delay"))
 	requireFlags(command, "data-directory")
@@ -96,7 +98,7 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 		return err
 	}
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger, config.SendDelay = logger, f.sendDelay
+		config.Logger, config.SendDelay, config.LinkCount = logger, f.sendDelay, f.linkCount
 		return peer.Run(ctx, config)
 	})
 }

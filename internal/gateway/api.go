@@ -70,6 +70,9 @@ type Config struct {
 	SpoolDirectory string
 	// CacheBytes bounds the cache of bodies and locations. Zero disables both.
 	CacheBytes int64
+	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that caches the files with a
+	// key, or nil for this one.
+	GetCacheOwner func(key uint64) link.Caller
 	// MaxFileBytes is the size of the largest upload. Zero means DefaultMaxFileBytes.
 	MaxFileBytes int64
 	// SpoolBytes bounds the total size of spool files. Zero means 32 GiB or twice MaxFileBytes, whichever is larger.

@@ -48,6 +48,8 @@ type Gateway struct {
 	metrics      *metrics
 	maxFileBytes int64
 
+	getCacheOwner func(key uint64) link.Caller
+
 	cache     *cache
 	spool     *spool
 	scheduler *scheduler
@@ -80,6 +82,7 @@ func New(config Config) (*Gateway, error) {
 		key:               config.Key,
 		peers:             config.Peers,
 		cluster:           config.Cluster,
+		getCacheOwner:     config.GetCacheOwner,
 		logger:            cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
 		responses:         responseTable{entries: map[responseKey]*response{}},
@@ -120,8 +123,11 @@ func (g *Gateway) Close() {
 	g.cache.close()
 }
 
-// RegisterHandlers serves CopyFiles on mux.
-func (g *Gateway) RegisterHandlers(mux *link.Mux) { wire.CopyFiles.Handle(mux, g.copyFiles) }
+// RegisterHandlers serves CopyFiles and ReadSegment on mux, which only servers may reach.
+func (g *Gateway) RegisterHandlers(mux *link.Mux) {
+	wire.CopyFiles.Handle(mux, g.copyFiles)
+	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
+}
 
 // startGoroutine runs a function that ends promptly once g.ctx is cancelled.
 func (g *Gateway) startGoroutine(run func()) {

@@ -24,11 +24,12 @@ const (
 type Content struct {
 	// FileSize is the size of the whole file, and Length that of the response.
 	FileSize, Length int64
-	// CacheHit is true when no peer was asked for bytes.
+	// CacheHit is true when this gateway had all the bytes.
 	CacheHit bool
 
 	gateway *Gateway
 	offset  int64
+	origin  readOrigin
 	// The bytes are in segments or in the spool file of shared.
 	segments       []*segment
 	inlineSegments [2]*segment
@@ -80,7 +81,7 @@ func (g *Gateway) Stat(ctx context.Context, sha256 [32]byte) (size int64, err er
 // file, reads to the end.
 func (g *Gateway) Read(ctx context.Context, sha256 [32]byte, offset, length int64) (*Content, error) {
 	startedAt := time.Now()
-	content, err := g.readContent(ctx, sha256, offset, length)
+	content, err := g.readContent(ctx, sha256, offset, length, originClient)
 	if err != nil {
 		g.metrics.readFailures.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		return nil, err
@@ -95,7 +96,7 @@ func (g *Gateway) Read(ctx context.Context, sha256 [32]byte, offset, length int6
 	return content, nil
 }
 
-func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, offset, length int64) (*Content, error) {
+func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, offset, length int64, origin readOrigin) (*Content, error) {
 	resolved, err := g.resolveFile(ctx, sha256)
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, offset, leng
 	if length == -1 || length > file.size-offset {
 		length = file.size - offset
 	}
-	content := &Content{FileSize: file.size, Length: length, gateway: g, offset: offset}
+	content := &Content{FileSize: file.size, Length: length, gateway: g, offset: offset, origin: origin}
 	if (length == 0 && file.size > 0) || (resolved.isConfirmed && g.readCachedSegments(file, content)) {
 		content.CacheHit = true
 		return content, nil
@@ -170,7 +171,7 @@ func (g *Gateway) readCachedSegments(file *location, content *Content) bool {
 
 // fetchContent completes content from a response that equal reads share.
 func (g *Gateway) fetchContent(ctx context.Context, resolved resolution, sha256 [32]byte, content *Content) error {
-	shared := g.joinResponse(resolved, sha256, content.offset, content.Length)
+	shared := g.joinResponse(resolved, sha256, content)
 	var err error
 	select {
 	case <-shared.done:

@@ -22,6 +22,7 @@ type responseKey struct {
 	volumeID, generation uint64
 	holderCount          int
 	isConfirmed          bool
+	origin               readOrigin
 }
 
 type responseTable struct {
@@ -51,9 +52,9 @@ type response struct {
 
 // joinResponse returns the shared response for a range, and starts it if necessary. The fetch runs until its last
 // reader leaves, whichever reader started it.
-func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, offset, length int64) *response {
+func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, content *Content) *response {
 	file, table := resolved.file, &g.responses
-	key := responseKey{sha256, offset, length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed}
+	key := responseKey{sha256, content.offset, content.Length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed, content.origin}
 	table.mutex.Lock()
 	if shared := table.entries[key]; shared != nil {
 		shared.readerCount++
@@ -180,6 +181,9 @@ func (g *Gateway) streamSegments(ctx context.Context, shared *response, chunks c
 		if !g.cache.acceptsResponse(shared.key.length) {
 			fetched := newPooledSegment(file, chunks)
 			return fetched, fetcher.fetchSegment(ctx, fetched)
+		}
+		if fetched := g.fetchFromOwner(ctx, shared, chunks); fetched != nil {
+			return fetched, nil
 		}
 		fetched := newSegment(file, chunks)
 		err := fetcher.fetchSegment(ctx, fetched)

@@ -59,10 +59,12 @@ type Config struct {
 	TLSKeyFile         string
 	Cluster            *identity.ClusterFile
 	// CacheBytes is the size of the content cache. Zero disables it.
-	CacheBytes   int64
-	MaxFileBytes int64
-	PublicRead   bool
-	Logger       *slog.Logger
+	CacheBytes int64
+	// PartitionCache caches each file on one gateway. See journal/gateway-topology.md.
+	PartitionCache bool
+	MaxFileBytes   int64
+	PublicRead     bool
+	Logger         *slog.Logger
 }
 
 // daemon holds the components of a running gateway.
@@ -120,9 +122,13 @@ func Run(ctx context.Context, config Config) error {
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	var getCacheOwner func(key uint64) link.Caller
+	if config.PartitionCache {
+		getCacheOwner = d.peers.GetOwnerGateway
+	}
 	files, err := gateway.New(gateway.Config{
 		Key: config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(config.DataDirectory, "spool"),
-		CacheBytes: config.CacheBytes, MaxFileBytes: config.MaxFileBytes, Metrics: metrics, Logger: config.Logger,
+		CacheBytes: config.CacheBytes, GetCacheOwner: getCacheOwner, MaxFileBytes: config.MaxFileBytes, Metrics: metrics, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

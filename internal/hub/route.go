@@ -10,6 +10,9 @@ import (
 // there is none or it breaks. A peer that reports that it is not serving is still called.
 func (h *Hub) Route(peerID uint64) link.Caller { return route{hub: h, peerID: peerID} }
 
+// GetOwnerGateway returns the responsive gateway that ranks first for key, or nil if that is this one.
+func (h *Hub) GetOwnerGateway(key uint64) link.Caller { return h.view.GetOwnerGateway(key) }
+
 type route struct {
 	hub    *Hub
 	peerID uint64

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	linkCount = 2
+	minLinkCount = 2
 	// defaultHeartbeatInterval applies until a gateway has sent the cluster's.
 	defaultHeartbeatInterval = time.Second
 	minBackoff               = 50 * time.Millisecond
@@ -171,7 +171,7 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 			}
 		}
 	}
-	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), linkCount)
+	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), m.daemon.linkCount)
 	// An unlisted address may be an alias of a listed one, so it is used only as the sole link.
 	for address, g := range m.gateways {
 		if g.isLinked() {

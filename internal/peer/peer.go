@@ -41,6 +41,8 @@ type Config struct {
 	SharedProcess bool
 	// SendDelay is link.Options.SendDelay for the links to gateways.
 	SendDelay time.Duration
+	// LinkCount is the number of gateways to link to. Values below 2 mean 2. See journal/gateway-topology.md.
+	LinkCount int
 }
 
 // daemon is the state that a peer's links share.
@@ -52,6 +54,7 @@ type daemon struct {
 	uplink        atomic.Pointer[link.Uplink]
 	bootID        uint64
 	sendDelay     time.Duration
+	linkCount     int
 	startTime     time.Time
 	releaser      releaser
 	stop          context.CancelCauseFunc
@@ -81,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		bootID:         rand.Uint64(),
 		startTime:      time.Now(),
 		sendDelay:      config.SendDelay,
+		linkCount:      max(config.LinkCount, minLinkCount),
 		saveWakeup:     make(chan struct{}, 1),
 		specWakeup:     make(chan struct{}, 1),
 		activityWakeup: make(chan struct{}, 1),

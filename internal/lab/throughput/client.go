@@ -15,7 +15,7 @@ const (
 	requestTimeout  = 30 * time.Second
 	readBufferBytes = 128 << 10
 	// maxReplyBytes bounds every response body that is not file content.
-	maxReplyBytes = 64 << 10
+	maxReplyBytes = 1 << 20
 )
 
 var errWrongBody = errors.New("response body differs from the uploaded content")

@@ -81,6 +81,25 @@ func (e holdfastEndpoint) uploadFile(c *client, fileNumber int, content []byte) 
 	return fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), err
 }
 
+// sumCounter adds up a counter without labels over the gateways.
+func (e holdfastEndpoint) sumCounter(name string) (total float64, err error) {
+	c := newClient()
+	defer c.closeConnections()
+	for index := range e.baseURLs {
+		metrics, err := e.fetchReply(c, index, http.MethodGet, "/metrics", nil)
+		if err != nil {
+			return 0, err
+		}
+		_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
+		var value float64
+		if _, err := fmt.Sscan(rest, &value); err != nil {
+			return 0, fmt.Errorf("read metric %s: %w", name, err)
+		}
+		total += value
+	}
+	return total, nil
+}
+
 // s3Endpoint signs each request with SigV4 and an unsigned payload, as rclone does.
 type s3Endpoint struct{ requestBuilder }
 

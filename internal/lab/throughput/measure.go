@@ -22,8 +22,7 @@ import (
 
 const (
 	// maxFileCount is the number of distinct files in a run.
-	maxFileCount   = 16 << 20
-	warmupDuration = time.Second
+	maxFileCount = 16 << 20
 )
 
 // contentSource makes file n the bytes at offset n of one random buffer, so checking a body is a plain comparison.
@@ -82,10 +81,11 @@ func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
 	if err := m.visitFiles(ctx, files, m.checkFile); err != nil {
 		return err
 	}
-	return m.measureRequests(ctx, func(c *client, _ int, random *rand.Rand) error {
+	readRandomFile := func(c *client, _ int, random *rand.Rand) error {
 		file := &files[load.SampleZipf(random, len(files), options.ZipfExponent)]
 		return c.checkRead(file.reads[random.IntN(len(file.reads))], file.content)
-	})
+	}
+	return m.measureRequests(ctx, readRandomFile)
 }
 
 // measureUploads reads every acknowledged file back afterwards.
@@ -138,7 +138,7 @@ func (m *measurement) visitFiles(ctx context.Context, files []storedFile, visit 
 // measureRequests repeats send on every connection, and counts the requests that complete within the timed window.
 func (m *measurement) measureRequests(ctx context.Context, send func(c *client, workerIndex int, random *rand.Rand) error) error {
 	options := m.system.options
-	start := time.Now().Add(warmupDuration)
+	start := time.Now().Add(options.Warmup)
 	end := start.Add(options.Duration)
 	windowContext, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
@@ -149,6 +149,7 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 		roleUsage = usage.Measure(windowContext, 2*options.Duration, func() []usage.Process { return m.system.processes })
 		return nil
 	})
+	observers.Go(func() error { time.Sleep(time.Until(start)); return m.measurePeerBytes(windowContext) })
 	for role, address := range m.system.debugAddresses {
 		observers.Go(func() error { time.Sleep(time.Until(start)); return m.saveProfile(role, address) })
 	}
@@ -185,6 +186,24 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 		m.CPUMicroseconds[role] = 1e6 * u.MeanCores / m.RequestsPerSecond
 	}
 	return nil
+}
+
+// measurePeerBytes sets PeerByteRatio for the time until ctx ends.
+func (m *measurement) measurePeerBytes(ctx context.Context) error {
+	gateways, ok := m.system.endpoints[apiNative].(holdfastEndpoint)
+	if !ok {
+		return nil
+	}
+	readCounters := func() (fetchedBytes, readBytes float64, err error) {
+		fetchedBytes, fetchedErr := gateways.sumCounter("holdfast_gateway_peer_fetched_bytes_total")
+		readBytes, err = gateways.sumCounter("holdfast_gateway_read_bytes_total")
+		return fetchedBytes, readBytes, errors.Join(fetchedErr, err)
+	}
+	fetchedBefore, readBefore, firstErr := readCounters()
+	<-ctx.Done()
+	fetchedAfter, readAfter, err := readCounters()
+	m.PeerByteRatio = (fetchedAfter - fetchedBefore) / max(readAfter-readBefore, 1)
+	return errors.Join(firstErr, err)
 }
 
 func (m *measurement) saveProfile(role, address string) error {

@@ -106,6 +106,9 @@ func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uin
 			if node.Role == localcluster.RoleGateway {
 				node.Command = append(node.Command, s.options.GatewayFlags...)
 			}
+			if node.Role == localcluster.RolePeer {
+				node.Command = append(node.Command, s.options.PeerFlags...)
+			}
 			node.Command = s.pinCommand(node.Command)
 		},
 	})

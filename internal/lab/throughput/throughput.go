@@ -48,6 +48,7 @@ type Options struct {
 	ServerCPUs      string        `json:"server_cpus"`
 	ConnectionCount int           `json:"connections"`
 	Duration        time.Duration `json:"duration_ns"`
+	Warmup          time.Duration `json:"warmup_ns"`
 	SmallFileCount  int           `json:"small_files"`
 	LargeFileCount  int           `json:"large_files"`
 	// ZipfExponent is zero for uniform reads.
@@ -56,6 +57,7 @@ type Options struct {
 	GatewayCount int      `json:"gateways"`
 	CacheBytes   int64    `json:"gateway_cache_bytes"`
 	GatewayFlags []string `json:"gateway_flags"`
+	PeerFlags    []string `json:"peer_flags"`
 
 	Executable string `json:"-"`
 	// Directory is the parent of each system's temporary directory.
@@ -70,7 +72,7 @@ func NewDefaultOptions() Options {
 	return Options{
 		Systems: []string{"holdfast", "holdfast-uncached", "holdfast-target-3"}, APIs: []string{apiNative, apiS3},
 		Workloads:       []string{"get-small", "get-large", "put-small"},
-		ConnectionCount: 64, Duration: 5 * time.Second, SmallFileCount: 10_000, LargeFileCount: 200,
+		ConnectionCount: 64, Duration: 5 * time.Second, Warmup: time.Second, SmallFileCount: 10_000, LargeFileCount: 200,
 		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30,
 	}
 }
@@ -87,8 +89,8 @@ func (o *Options) Validate() error {
 	case min(o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount) < 1:
 		return fmt.Errorf("connections is %d, small files %d, large files %d, peers %d and gateways %d; expected at least 1 each",
 			o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount)
-	case o.Duration < time.Second:
-		return fmt.Errorf("duration is %v; expected at least 1s", o.Duration)
+	case o.Duration < time.Second || o.Warmup < 0:
+		return fmt.Errorf("duration is %v and warmup %v; expected at least 1s and 0s", o.Duration, o.Warmup)
 	case !(o.ZipfExponent >= 0 && o.ZipfExponent <= 4):
 		return fmt.Errorf("zipf exponent is %v; expected 0 to 4", o.ZipfExponent)
 	}
@@ -114,6 +116,8 @@ type Result struct {
 	P99Milliseconds   float64 `json:"p99_ms"`
 	// CPUMicroseconds is the servers' CPU time per request, by role. It is empty on systems other than Linux.
 	CPUMicroseconds map[string]float64 `json:"cpu_us_per_request"`
+	// PeerByteRatio is the bytes that Holdfast's gateways fetched from peers, over the bytes that clients read.
+	PeerByteRatio float64 `json:"peer_byte_ratio,omitempty"`
 }
 
 // Report is the result of a run.
@@ -125,7 +129,7 @@ type Report struct {
 // WriteSummary prints the report for a person.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
-	_, _ = fmt.Fprintln(table, "system\tapi\tworkload\treq/s\tp50 ms\tp99 ms\tCPU us/request") // Flush reports write errors.
+	_, _ = fmt.Fprintln(table, "system\tapi\tworkload\treq/s\tp50 ms\tp99 ms\tpeer bytes\tCPU us/request") // Flush reports write errors.
 	for _, result := range r.Results {
 		var costs []string
 		for _, role := range slices.Sorted(maps.Keys(result.CPUMicroseconds)) {
@@ -133,8 +137,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 				costs = append(costs, fmt.Sprintf("%s %.0f", role, cost))
 			}
 		}
-		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%.2f\t%.1f\t%s\n", result.System, result.API, result.Workload,
-			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, strings.Join(costs, ", "))
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%.2f\t%.1f\t%.3f\t%s\n", result.System, result.API, result.Workload,
+			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, result.PeerByteRatio, strings.Join(costs, ", "))
 	}
 	return table.Flush()
 }
