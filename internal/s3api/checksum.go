@@ -2,8 +2,8 @@ package s3api
 
 import (
 	"bytes"
-	"crypto/md5"  //nolint:gosec // S3 defines ETags and checksums with it.
-	"crypto/sha1" //nolint:gosec // S3 defines a checksum with it.
+	"crypto/md5"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"

@@ -2,7 +2,7 @@ package s3api
 
 import (
 	"cmp"
-	"crypto/md5" //nolint:gosec // S3 defines ETags with it.
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -25,7 +25,7 @@ type digester struct {
 }
 
 func newDigester(algorithm string) *digester {
-	d := &digester{md5: md5.New(), algorithm: algorithm} //nolint:gosec // S3 defines ETags with it.
+	d := &digester{md5: md5.New(), algorithm: algorithm}
 	if algorithm != "" {
 		d.checksum = checksumAlgorithms[algorithm]()
 	}
