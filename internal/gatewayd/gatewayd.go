@@ -31,6 +31,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/s3api"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -139,6 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	defer d.names.Close()
 	server := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
+		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: config.S3Address, PresignRead: s3api.PresignRead},
 		MaxFileBytes: config.MaxFileBytes, PublicRead: config.PublicRead, Logger: config.Logger,
 	}))
 	server.TLSConfig = tlsConfig

@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
 const (
@@ -25,6 +26,13 @@ var errorStatuses = []struct {
 	code   string
 }{
 	{gateway.ErrNotFound, http.StatusNotFound, "not_found"},
+	{names.ErrNoObject, http.StatusNotFound, "not_found"},
+	{names.ErrNoBucket, http.StatusNotFound, "bucket_not_found"},
+	{names.ErrBucketNotEmpty, http.StatusConflict, "conflict"},
+	{names.ErrConditionFailed, http.StatusConflict, "conflict"},
+	{names.ErrInvalidBucket, http.StatusBadRequest, "invalid_name"},
+	{names.ErrInvalidKey, http.StatusBadRequest, "invalid_name"},
+	{names.ErrKeyTooLong, http.StatusBadRequest, "invalid_name"},
 	{gateway.ErrReferenced, http.StatusConflict, "referenced"},
 	{gateway.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{gateway.ErrIncompleteBody, http.StatusBadRequest, "incomplete_body"},

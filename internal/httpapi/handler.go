@@ -29,6 +29,8 @@ const (
 // Config configures a Handler.
 type Config struct {
 	Backend Backend
+	// Names may be nil.
+	Names   *NamesConfig
 	Keyring *auth.Keyring
 	// IsReady decides the answer of /healthz.
 	IsReady func() bool
@@ -79,6 +81,7 @@ type Handler struct {
 	config                 Config
 	fileRoute, copiesRoute *route
 	fixedRoutes            map[string]*route
+	nameRoutes             map[string]*route
 	unroutedMetrics        *operationMetrics
 	metricsHandler         http.Handler
 	cacheControl           []string
@@ -105,6 +108,9 @@ func NewHandler(config Config) *Handler {
 		"/v1/status": {allow: "GET, HEAD", get: define("status", permissionRead, h.serveStatus)},
 		"/metrics":   {allow: "GET, HEAD", get: define("metrics", permissionRead, h.serveMetrics)},
 		"/healthz":   {allow: "GET, HEAD", get: define("health", permissionNone, h.serveHealth)},
+	}
+	if config.Names != nil {
+		h.addNameRoutes(metrics, filePermission)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")
 	h.metricsHandler = newMetricsHandler(config)
@@ -153,7 +159,7 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 	hashText, subresource, hasSubresource := strings.Cut(rest, "/")
 	switch {
 	case !isFilePath:
-		found = h.fixedRoutes[request.URL.Path]
+		found = cmp.Or(h.fixedRoutes[request.URL.Path], h.findNameRoute(request.URL))
 	case !hasSubresource:
 		found = h.fileRoute
 	case subresource == "copies":

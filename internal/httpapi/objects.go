@@ -1,0 +1,229 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/names"
+)
+
+const maxContentTypeBytes = 1024
+
+func (h *Handler) serveObjectRead(current nameExchange) (status int, err error) {
+	err = h.config.Names.Store.Visit(current.request.Context(), current.name, func(object *names.Object) (err error) {
+		status, err = h.sendObject(current, object)
+		return err
+	})
+	return status, err
+}
+
+func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, error) {
+	request, header, entityTag := current.request, current.writer.Header(), `"`+object.EntityTag+`"`
+	switch evaluatePreconditions(request, entityTag) {
+	case http.StatusPreconditionFailed:
+		return 0, newPreconditionError(entityTag)
+	case http.StatusNotModified:
+		header.Set("Etag", entityTag)
+		return h.writeHeader(current.exchange, http.StatusNotModified), nil
+	}
+	selected, status := selectRange(getEffectiveRange(request, entityTag), object.Size)
+	if status == http.StatusRequestedRangeNotSatisfiable {
+		header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
+		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the object has %d bytes", request.Header.Get("Range"), object.Size)
+	}
+	var body io.WriterTo
+	if request.Method == http.MethodGet && selected.length > 0 {
+		content, err := h.config.Names.Files.Read(request.Context(), [32]byte(object.Sha256), selected.offset, selected.length)
+		if err != nil {
+			return 0, err
+		}
+		defer content.Close()
+		body = content
+	}
+	h.setFileHeaders(header, entityTag, selected.length)
+	setObjectHeaders(header, describeObject(current.name, object))
+	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
+		header.Set("Content-Encoding", encoding)
+	}
+	if status == http.StatusPartialContent {
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, object.Size))
+	}
+	if body == nil {
+		return h.writeHeader(current.exchange, status), nil
+	}
+	current.writer.WriteHeader(status)
+	if _, err := body.WriteTo(h.newBodyWriter(current.exchange)); err != nil {
+		h.config.Logger.Debug("response body interrupted", "name", current.name, "error", err)
+		return statusClientClosedRequest, nil
+	}
+	return status, nil
+}
+
+func setObjectHeaders(header http.Header, object client.Object) {
+	// Unlike a hash, a name can get other content.
+	header.Set("Cache-Control", "private, no-cache")
+	header.Set("Content-Type", object.ContentType)
+	header.Set("Last-Modified", object.StoredAt.Format(http.TimeFormat))
+	header.Set(client.SHA256Header, object.SHA256)
+	if !object.ModTime.IsZero() {
+		header.Set(client.ModTimeHeader, object.ModTime.Format(time.RFC3339Nano))
+	}
+}
+
+func (h *Handler) serveObjectDeletion(current nameExchange) (int, error) {
+	if err := h.config.Names.Store.Delete(current.request.Context(), current.name, nil); err != nil {
+		return 0, err
+	}
+	return h.writeHeader(current.exchange, http.StatusNoContent), nil
+}
+
+// serveObjectPut takes the content from the body, from a stored file or from another name.
+func (h *Handler) serveObjectPut(current nameExchange) (int, error) {
+	mayOverwrite, err := strconv.ParseBool(cmp.Or(current.query.Get("overwrite"), "true"))
+	if err != nil {
+		return 0, newRequestError("overwrite is %.40q; expected true or false", current.query.Get("overwrite"))
+	}
+	query := current.query
+	sourceCount := len(query["attach"]) + len(query["copy_from"]) + len(query["move_from"])
+	if sourceCount > 1 || (sourceCount == 1 && current.request.ContentLength != 0) {
+		return 0, newRequestError("expected only one of a body, attach, copy_from and move_from")
+	}
+	if err := h.config.Names.Store.CheckName(current.request.Context(), current.name); err != nil {
+		return 0, err
+	}
+	put := h.storeObject
+	if query.Has("copy_from") || query.Has("move_from") {
+		put = h.copyObject
+	}
+	object, err := put(current, mayOverwrite)
+	if err != nil {
+		return 0, err
+	}
+	current.writer.Header().Set("Etag", `"`+object.EntityTag+`"`)
+	return h.writeJSON(current.exchange, http.StatusOK, describeObject(current.name, object)), nil
+}
+
+func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.Object, error) {
+	request, ctx := current.request, current.request.Context()
+	attributes, err := parseAttributes(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	var expectedHash [32]byte
+	hashText, isAttachment := cmp.Or(current.query.Get("attach"), request.Header.Get(client.SHA256Header)), current.query.Has("attach")
+	if (hashText != "" || isAttachment) && !decodeHash(&expectedHash, hashText) {
+		return nil, newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", hashText)
+	}
+	var received *names.Received
+	if isAttachment {
+		received, err = h.config.Names.Store.ReceiveStored(ctx, expectedHash)
+	} else {
+		received, err = h.receiveObject(current)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer received.Close()
+	if hashText != "" && received.SHA256 != expectedHash {
+		return nil, newError(http.StatusBadRequest, "hash_mismatch", "the body's SHA-256 is %x; expected %x", received.SHA256, expectedHash)
+	}
+	attributes.EntityTag = received.EntityTag
+	return h.changeObject(ctx, current.name, received.SHA256[:], mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
+		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, condition)
+	})
+}
+
+func (h *Handler) receiveObject(current nameExchange) (*names.Received, error) {
+	body := &bodyReader{exchange: current.exchange, stallTimeout: h.config.StallTimeout}
+	received, err := h.config.Names.Store.Receive(current.request.Context(), body, current.request.ContentLength)
+	body.finish(err == nil)
+	if err != nil && errors.Is(body.err, os.ErrDeadlineExceeded) {
+		err = newError(http.StatusRequestTimeout, "request_timeout", "the body arrived slower than %d bytes per %v", minProgressBytes, h.config.StallTimeout)
+	}
+	return received, err
+}
+
+func parseAttributes(header http.Header) (attributes names.Attributes, err error) {
+	contentType := header.Get("Content-Type")
+	if len(contentType) > maxContentTypeBytes {
+		return attributes, newRequestError("Content-Type has %d bytes; the limit is %d", len(contentType), maxContentTypeBytes)
+	}
+	var modTime time.Time
+	if text := header.Get(client.ModTimeHeader); text != "" {
+		if modTime, err = time.Parse(time.RFC3339Nano, text); err != nil {
+			return attributes, newRequestError("%s is %.100q; expected a time such as 2024-05-31T12:00:00Z", client.ModTimeHeader, text)
+		}
+	}
+	return names.MakeAttributes(contentType, modTime), nil
+}
+
+// changeObject calls commit with a condition that, unless mayOverwrite is set, holds only if the name is absent or
+// already has the content. Equal content is no conflict, so a retry has the same result as the first request.
+func (h *Handler) changeObject(ctx context.Context, name names.Name, sha256 []byte, mayOverwrite bool,
+	commit func(*names.Condition) (*names.Object, error),
+) (object *names.Object, err error) {
+	if mayOverwrite {
+		return commit(nil)
+	}
+	const maxAttempts = 8
+	condition := &names.Condition{IsAbsent: true}
+	for range maxAttempts {
+		if object, err = commit(condition); !errors.Is(err, names.ErrConditionFailed) {
+			break
+		}
+		switch existing, err := h.config.Names.Store.Stat(ctx, name); {
+		case errors.Is(err, names.ErrNoObject):
+			condition = &names.Condition{IsAbsent: true}
+		case err != nil:
+			return nil, err
+		case !bytes.Equal(existing.Sha256, sha256):
+			return nil, newError(http.StatusConflict, "conflict", "%v exists with different content", name)
+		default:
+			condition = &names.Condition{Reference: existing.Reference}
+		}
+	}
+	return object, err
+}
+
+// copyObject serves copy_from and move_from. A move always writes a new version of its destination, and deletes only
+// the version that it copied, so concurrent moves cannot delete every name of the content.
+func (h *Handler) copyObject(current nameExchange, mayOverwrite bool) (*names.Object, error) {
+	ctx, store, query := current.request.Context(), h.config.Names.Store, current.query
+	var source names.Name
+	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")
+	original, err := store.Stat(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	expectedHash := cmp.Or(query.Get("source_sha256"), hex.EncodeToString(original.Sha256))
+	checkSource := func(candidate *names.Object) error {
+		if !strings.EqualFold(hex.EncodeToString(candidate.Sha256), expectedHash) {
+			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, expectedHash)
+		}
+		return nil
+	}
+	if err := checkSource(original); err != nil || source == current.name {
+		return original, err
+	}
+	copied, err := h.changeObject(ctx, current.name, original.Sha256, mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
+		return store.Copy(ctx, source, current.name, condition, checkSource)
+	})
+	if err == nil && query.Has("move_from") {
+		// A source that was rewritten meanwhile stays, as if that write had followed the move.
+		if err = store.Delete(ctx, source, &names.Condition{Reference: original.Reference}); errors.Is(err, names.ErrConditionFailed) {
+			err = nil
+		}
+	}
+	return copied, err
+}
