@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/ballast"
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
@@ -70,6 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	defer ballast.Reserve()()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
@@ -192,7 +193,12 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 	for _, candidate := range candidates {
 		// A holder that has served more than the others costs up to twice as much. Peers that are always online
 		// serve the most, so this moves reads to the others while those are online.
-		candidate.cost *= 1 + experiment("FAIR", 1)*candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
+		if exponent := experiment("FAIR", 0); exponent > 0 {
+			candidate.cost *= math.Pow(1+candidate.servedBytes*float64(len(candidates))/totalServedBytes, exponent)
+		} else {
+			candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
+		}
+		candidate.cost += experiment("FAIRADD", 0) * candidate.servedBytes / (candidate.servedBytes + totalServedBytes/float64(len(candidates)))
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {
 			best, ok = candidate, true
 		}

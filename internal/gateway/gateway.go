@@ -57,7 +57,7 @@ type Gateway struct {
 	responses responseTable
 
 	responseMemory, uploadMemory            budget
-	backgroundUploads                       budget
+	backgroundUploads                       cancelQueue
 	fetchBuffers, writeBuffers, copyBuffers *semaphore.Weighted
 
 	shards     atomic.Pointer[[]*shard]
@@ -88,7 +88,7 @@ func New(config Config) (*Gateway, error) {
 		responses:         responseTable{entries: map[responseKey]*response{}},
 		responseMemory:    budget{limit: responseMemoryBytes},
 		uploadMemory:      budget{limit: uploadMemoryBytes},
-		backgroundUploads: budget{limit: maxBackgroundUploads},
+		backgroundUploads: cancelQueue{limit: maxBackgroundUploads},
 		fetchBuffers:      semaphore.NewWeighted(fetchBufferBytes),
 		writeBuffers:      semaphore.NewWeighted(writeBufferBytes),
 		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),

@@ -85,7 +85,7 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 	addGauge("spool_bytes", "Reserved spool space.", g.spool.space.used.Load)
 	addGauge("response_memory_bytes", "Memory reserved by responses.", g.responseMemory.used.Load)
 	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.used.Load)
-	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.used.Load)
+	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.countOperations)
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.countLeases)
 	if registerer == nil {
 		return m, nil

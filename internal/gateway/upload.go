@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -23,8 +24,6 @@ const (
 	targetSilenceTimeout = 600 * time.Millisecond
 	writeStallTimeout    = 5 * time.Second
 	targetCheckInterval  = 100 * time.Millisecond
-	// maxBackgroundUploads bounds the acknowledged uploads with writes in progress. The leader completes the others.
-	maxBackgroundUploads = 4096
 )
 
 // errGenerationChanged means that the upload's generation was aborted or deleted, so its copies count for nothing.
@@ -159,16 +158,17 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 	}
 	if !s.reportSyncedTargets() {
 		finish()
-	} else if g.backgroundUploads.tryAcquire(1) {
-		g.startGoroutine(func() {
-			s.awaitRemainingTargets()
-			finish()
-			g.backgroundUploads.release(1)
-		})
-	} else {
-		g.metrics.abandonedWrites.Inc()
-		finish()
+		return created, nil
 	}
+	remove, hasCancelled := g.backgroundUploads.addOperation(cancel)
+	if hasCancelled {
+		g.metrics.abandonedWrites.Inc()
+	}
+	g.startGoroutine(func() {
+		s.awaitRemainingTargets()
+		finish()
+		remove()
+	})
 	return created, nil
 }
 
@@ -238,6 +238,7 @@ func (s *uploadSession) startTarget(target *uploadTarget) {
 	target.expectProgress(writeStallTimeout)
 	target.state.Store(targetRunning)
 	s.transfers.Go(func() {
+		goroutine.GrowStack()
 		if target.err = s.establishCopy(s.transferContext, target); target.err != nil {
 			target.state.Store(targetFailed)
 		} else {

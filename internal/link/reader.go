@@ -123,14 +123,12 @@ func (r *frameReader) readFirstFrame(kind frameType, lane uint8, dataSize int) e
 	return r.readData(&partial, dataSize)
 }
 
-// allocateBuffers leaves an empty header or payload nil. Only responses are pooled, because no handler recycles a request.
+// allocateBuffers leaves an empty header or payload nil.
 func (m *partialMessage) allocateBuffers() {
 	if m.headerSize > 0 {
 		m.header = make([]byte, m.headerSize)
 	}
-	if m.payloadSize > 0 && m.incoming != nil {
-		m.payload = make([]byte, m.payloadSize)
-	} else if m.payloadSize > 0 {
+	if m.payloadSize > 0 {
 		m.payload = bufferpool.Get(int(m.payloadSize))
 	}
 }

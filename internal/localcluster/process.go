@@ -32,7 +32,7 @@ func startProcess(node Node, onUnexpectedExit func(*os.ProcessState)) (*process,
 	command.SysProcAttr = newProcessAttributes()
 	if node.Role == RolePeer {
 		// The peer lowers GOMAXPROCS itself, but only after the runtime has allocated state for every core.
-		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+		command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
 	started := &process{exited: make(chan struct{})}
 	startErrors := make(chan error)

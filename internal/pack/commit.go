@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"io/fs"
+	"runtime"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
@@ -41,6 +42,8 @@ func (p *pack) commit(w *write, records ...record) error {
 }
 
 func (p *pack) commitBatch() {
+	// Appends that have arrived but not yet run join this sync.
+	runtime.Gosched()
 	var records []record
 	p.mu.Lock()
 	batch := p.commitQueue

@@ -55,12 +55,28 @@ func (s *Store) reserveBytes(size int64) error {
 	if s.isLoading() {
 		return errIndexNotLoaded
 	}
-	if freeBytes, err := s.fileSystem.GetFreeBytes(s.directory); err == nil && freeBytes < size+minFreeBytes {
-		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
+	if err := s.checkFreeBytes(size); err != nil {
+		return err
 	}
 	if usedBytes, quotaBytes := s.usedBytes.Add(size), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes > quotaBytes {
 		s.usedBytes.Add(-size)
 		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes-size, quotaBytes)
+	}
+	return nil
+}
+
+// checkFreeBytes asks a disk that is far from full only once for each maxUncheckedBytes.
+func (s *Store) checkFreeBytes(size int64) error {
+	const maxUncheckedBytes, ampleFreeBytes = 4 << 20, 8 << 30
+	if s.uncheckedBytes.Add(-size) >= 0 {
+		return nil
+	}
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	if err == nil && freeBytes < size+minFreeBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
+	}
+	if err == nil && freeBytes >= size+ampleFreeBytes {
+		s.uncheckedBytes.Store(maxUncheckedBytes)
 	}
 	return nil
 }

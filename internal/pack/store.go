@@ -60,8 +60,10 @@ type Store struct {
 	unloadedPackCount atomic.Int64
 	loaded            chan struct{}
 
-	probeFile                                           atomic.Pointer[File] // nil while a full disk prevents its creation
-	usedBytes, writeCount                               atomic.Int64
+	probeFile             atomic.Pointer[File] // nil while a full disk prevents its creation
+	usedBytes, writeCount atomic.Int64
+	// uncheckedBytes is what may be appended before the free space is checked again.
+	uncheckedBytes                                      atomic.Int64
 	inventoryVersion                                    atomic.Uint64
 	isFailing, hasRecentError, isLowOnSpace, hasReserve atomic.Bool
 }

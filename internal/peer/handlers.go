@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -61,6 +62,7 @@ func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, pa
 		return nil, nil, link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", request.VolumeId)
 	}
 	isComplete, err := d.store.Append(request, payload)
+	bufferpool.Put(payload)
 	return &wire.AppendResponse{Complete: isComplete}, nil, err
 }
 

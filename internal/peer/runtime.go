@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxProcessors saturates any home uplink, and bounds the runtime's threads and per-processor caches.
-	maxProcessors = 2
+	// maxProcessors saturates any home uplink. With a second processor, every request would wake another thread.
+	maxProcessors = 1
 	gcPercent     = 50
 	// memoryReleaseDelay is the time without reads or appends after which free heap returns to the operating system.
 	memoryReleaseDelay = 5 * time.Second

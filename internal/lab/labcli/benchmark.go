@@ -1,6 +1,8 @@
 package labcli
 
 import (
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -36,6 +38,8 @@ func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Co
 		if err := options.Validate(); err != nil {
 			return cliutil.WithExitCode(cliutil.ExitUsage, err)
 		}
+		// The generator's own collections would add to the latencies that it measures.
+		debug.SetGCPercent(400)
 		options.Logger = newProgressLogger(command)
 		report, err := mainjob.Run(command.Context(), options)
 		if err != nil {

@@ -92,7 +92,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	addRow("Failure detection", "%.1f trace minutes", r.DetectionTraceMinutes)
 	addRow("Event lag", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.EventLagP50Milliseconds, r.EventLagP99Milliseconds, r.EventLagMaxMilliseconds)
 	if s := r.Shares; s != nil {
-		addRow("Stable peers", "%d hold %.1f%% of the stored bytes and served %.1f%% of the fetches", s.PeerCount, 100*s.StoredShare, 100*s.ReadShare)
+		addRow("Stable peers", "%d hold %.1f%% of the stored bytes and served %.1f%% of the fetches, with %.1f%% of their bytes",
+			s.PeerCount, 100*s.StoredShare, 100*s.ReadShare, 100*s.ReadBytesShare)
 	}
 	if _, err := io.WriteString(writer, text.String()); err != nil {
 		return err

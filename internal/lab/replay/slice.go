@@ -101,6 +101,9 @@ type StableShares struct {
 	ReadCount      int64   `json:"reads"`
 	TotalReadCount int64   `json:"total_reads"`
 	ReadShare      float64 `json:"read_share"`
+	ReadBytes      int64   `json:"read_bytes"`
+	TotalReadBytes int64   `json:"total_read_bytes"`
+	ReadBytesShare float64 `json:"read_bytes_share"`
 }
 
 func (s *StableShares) add(other *StableShares) {
@@ -109,6 +112,9 @@ func (s *StableShares) add(other *StableShares) {
 	s.TotalStoredBytes += other.TotalStoredBytes
 	s.ReadCount += other.ReadCount
 	s.TotalReadCount += other.TotalReadCount
+	s.ReadBytes += other.ReadBytes
+	s.TotalReadBytes += other.TotalReadBytes
+	s.ReadBytesShare = float64(s.ReadBytes) / float64(max(s.TotalReadBytes, 1))
 	s.StoredShare = float64(s.StoredBytes) / float64(max(s.TotalStoredBytes, 1))
 	s.ReadShare = float64(s.ReadCount) / float64(max(s.TotalReadCount, 1))
 }
@@ -133,17 +139,19 @@ func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
 	group.Go(func() {
 		initialReadCounts := m.fetchReadCounts(ctx)
 		report := usage.Measure(ctx, usageInterval, m.listProcesses)
-		readCounts := map[uint64]int64{}
+		readCounts, readBytes := map[uint64]int64{}, map[uint64]int64{}
 		for key, count := range m.fetchReadCounts(context.WithoutCancel(ctx)) {
 			// A gateway that restarted counts from zero.
-			readCounts[key.peerID] += max(0, count-initialReadCounts[key])
+			readCounts[key.peerID] += max(0, count.fetches-initialReadCounts[key].fetches)
+			readBytes[key.peerID] += max(0, count.bytes-initialReadCounts[key].bytes)
 		}
 		shares := &StableShares{}
 		for index, size := range m.measureDirectories() {
 			peer := &m.plan.peers[index]
-			added := StableShares{TotalStoredBytes: size, TotalReadCount: readCounts[m.getPeerID(peer.spec.Name)]}
+			peerID := m.getPeerID(peer.spec.Name)
+			added := StableShares{TotalStoredBytes: size, TotalReadCount: readCounts[peerID], TotalReadBytes: readBytes[peerID]}
 			if peer.isStable {
-				added.PeerCount, added.StoredBytes, added.ReadCount = 1, size, added.TotalReadCount
+				added.PeerCount, added.StoredBytes, added.ReadCount, added.ReadBytes = 1, size, added.TotalReadCount, added.TotalReadBytes
 			}
 			shares.add(&added)
 		}
@@ -157,14 +165,16 @@ func (m *peerMeter) startMeasurement(ctx context.Context) (stop func()) {
 	}
 }
 
+type readCount struct{ fetches, bytes int64 }
+
 type readCountKey struct {
 	gatewayAddress string
 	peerID         uint64
 }
 
 // fetchReadCounts returns the counts of the slice's peers, from the gateways that answer.
-func (m *peerMeter) fetchReadCounts(ctx context.Context) map[readCountKey]int64 {
-	counts, isLocal := map[readCountKey]int64{}, map[uint64]bool{}
+func (m *peerMeter) fetchReadCounts(ctx context.Context) map[readCountKey]readCount {
+	counts, isLocal := map[readCountKey]readCount{}, map[uint64]bool{}
 	for _, peer := range m.plan.peers {
 		isLocal[m.getPeerID(peer.spec.Name)] = true
 	}
@@ -174,7 +184,7 @@ func (m *peerMeter) fetchReadCounts(ctx context.Context) map[readCountKey]int64 
 		cancel()
 		for index, peerID := range reads.GetPeerIds() {
 			if isLocal[peerID] {
-				counts[readCountKey{address, peerID}] = reads.ReadCounts[index]
+				counts[readCountKey{address, peerID}] = readCount{reads.ReadCounts[index], reads.ReadBytes[index]}
 			}
 		}
 	}
