@@ -36,6 +36,11 @@ type PutResult struct {
 
 // Put stores the first size bytes of content, and checks the acknowledged hash against its own.
 func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutResult, error) {
+	return c.PutWithProgress(ctx, content, size, nil)
+}
+
+// PutWithProgress is Put, and passes onProgress the number of bytes that the current attempt has sent.
+func (c *Client) PutWithProgress(ctx context.Context, content io.ReaderAt, size int64, onProgress func(sentBytes int64)) (PutResult, error) {
 	if size < 0 {
 		return PutResult{}, newSizeError(size)
 	}
@@ -47,7 +52,7 @@ func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutR
 		expectedHash, err = ComputeHash(groupContext, content, size)
 		return err
 	})
-	group.Go(func() error { return c.sendFile(groupContext, content, size, &result) })
+	group.Go(func() error { return c.sendFile(groupContext, content, size, onProgress, &result) })
 	if err := group.Wait(); err != nil {
 		return PutResult{}, err
 	}
@@ -57,11 +62,11 @@ func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutR
 	return result, nil
 }
 
-func (c *Client) sendFile(ctx context.Context, content io.ReaderAt, size int64, result *PutResult) error {
+func (c *Client) sendFile(ctx context.Context, content io.ReaderAt, size int64, onProgress func(int64), result *PutResult) error {
 	return c.retry(ctx, func(attempt *attempt) error {
 		response, err := attempt.send(http.MethodPut, filesPath, func(request *http.Request) {
 			request.Header.Set("Content-Type", "application/octet-stream")
-			attempt.setBody(request, content, size, nil)
+			attempt.setBody(request, content, size, onProgress)
 		})
 		if err != nil {
 			return err

@@ -50,6 +50,14 @@ type Object struct {
 	ModTime time.Time `json:"mtime,omitzero"`
 }
 
+// GetModTime returns ModTime, or StoredAt if that is zero.
+func (o Object) GetModTime() time.Time {
+	if o.ModTime.IsZero() {
+		return o.StoredAt
+	}
+	return o.ModTime
+}
+
 // PutOptions are the optional parts of PutObject and AttachObject.
 type PutOptions struct {
 	ContentType string
@@ -172,9 +180,15 @@ type Link struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
+// The default and the limit of LinkOptions.Lifetime.
+const (
+	DefaultLinkLifetime = 24 * time.Hour
+	MaxLinkLifetime     = 7 * 24 * time.Hour
+)
+
 // LinkOptions are the optional parts of CreateLink.
 type LinkOptions struct {
-	// Lifetime is from one second to seven days. The default is 24 hours.
+	// Lifetime is rounded down to whole seconds.
 	Lifetime time.Duration
 	// Endpoint is the S3 endpoint's base URL. The default is the gateway's host with its S3 port.
 	Endpoint string

@@ -63,6 +63,7 @@ func startFakeGateway(t *testing.T) (url string) {
 		case strings.HasSuffix(request.URL.Path, "/copies"):
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case strings.HasSuffix(request.URL.Path, unknownHash):
+			writer.Header().Set("X-Error-Code", "not_found")
 			http.Error(writer, `{"code":"not_found","message":"file not found"}`, http.StatusNotFound)
 		default:
 			fmt.Fprint(writer, testContent)

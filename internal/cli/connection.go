@@ -27,23 +27,21 @@ type connectionFlags struct {
 // clientAction is the body of a client command.
 type clientAction func(ctx context.Context, command *cobra.Command, cluster *client.Client, arguments []string) error
 
-// newClientCommand adds the connection flags to command, and makes it run action.
-func newClientCommand(command *cobra.Command, action clientAction) *cobra.Command {
+// newClientCommand adds the connection flags to command, and makes it run action. completers has one element for each
+// positional argument.
+func newClientCommand(command *cobra.Command, action clientAction, completers ...completer) *cobra.Command {
 	f := &connectionFlags{}
+	command.ValidArgsFunction = makeCompletionFunction(f, completers)
 	flags := command.Flags()
 	flags.StringVar(&f.manifestPath, "cluster", "", "a local cluster's cluster.json (or HOLDFAST_CLUSTER)")
 	flags.StringSliceVar(&f.gateways, "gateway", nil, "gateway URL; may be repeated (or HOLDFAST_GATEWAY, comma-separated)")
 	flags.StringVar(&f.token, "token", "", "bearer token (or HOLDFAST_TOKEN)")
-	flags.IntVar(&f.maxAttempts, "attempts", 0, "most requests to make (default: 3 per gateway)")
+	flags.IntVar(&f.maxAttempts, "attempts", 0, "most requests for one operation (default: 3 per gateway)")
 	flags.DurationVar(&f.timeout, "timeout", 0, "limit for the whole command (default: none)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options, err := f.resolveOptions()
+		cluster, err := f.connect()
 		if err != nil {
 			return err
-		}
-		cluster, err := client.New(options)
-		if err != nil {
-			return cliutil.WithExitCode(cliutil.ExitUsage, err)
 		}
 		defer cluster.Close()
 		ctx := command.Context()
@@ -52,9 +50,19 @@ func newClientCommand(command *cobra.Command, action clientAction) *cobra.Comman
 			ctx, cancel = context.WithTimeout(ctx, f.timeout)
 			defer cancel()
 		}
-		return action(ctx, command, cluster, arguments)
+		// Errors quote keys and file names, which other people choose.
+		return cliutil.EscapeError(action(ctx, command, cluster, arguments))
 	}
 	return command
+}
+
+func (f *connectionFlags) connect() (*client.Client, error) {
+	options, err := f.resolveOptions()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := client.New(options)
+	return cluster, cliutil.WithExitCode(cliutil.ExitUsage, err)
 }
 
 // resolveOptions prefers flags to the environment. The environment names the cluster only when no flag does, and a

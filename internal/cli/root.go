@@ -28,7 +28,8 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
 		Version: cliutil.GetVersion(),
 	}
 	cliutil.AddJSONFlag(root)
-	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newRemoveCommand(), newStatusCommand())
+	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newLinkCommand(),
+		newCopyCommand(), newMoveCommand(), newRemoveCommand(), newBucketCommand(), newStatusCommand())
 	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
 	addGroup(root, "Administration commands:", newAdministrationCommands()...)
 	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newPeerCommand())

@@ -69,7 +69,7 @@ func GetExitCode(err error) ExitCode {
 	switch {
 	case err == nil:
 		return ExitSuccess
-	case errors.Is(err, client.ErrInvalidHash):
+	case errors.Is(err, client.ErrInvalidHash), errors.Is(err, client.ErrInvalidName):
 		return ExitUsage
 	case errors.Is(err, client.ErrNotFound):
 		return ExitNotFound
@@ -77,7 +77,7 @@ func GetExitCode(err error) ExitCode {
 		return ExitUnavailable
 	case errors.Is(err, client.ErrDenied):
 		return ExitDenied
-	case errors.Is(err, client.ErrReferenced):
+	case errors.Is(err, client.ErrReferenced), errors.Is(err, client.ErrConflict):
 		return ExitConflict
 	case errors.Is(err, client.ErrHashMismatch):
 		return ExitCorrupt

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -35,9 +36,14 @@ func PrintJSON(command *cobra.Command, result any) error {
 		command.Annotations = map[string]string{}
 	}
 	command.Annotations[printedAnnotation] = "true"
-	encoder := json.NewEncoder(command.OutOrStdout())
+	var encoded strings.Builder
+	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(result)
+	if err := encoder.Encode(result); err != nil {
+		return err
+	}
+	_, err := io.WriteString(command.OutOrStdout(), escapeJSON(encoded.String()))
+	return err
 }
 
 // PrintResult prints result under --json, and text otherwise.

@@ -17,11 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
-const (
-	bucketsPath         = "/v1/buckets"
-	defaultLinkLifetime = 24 * time.Hour
-	maxLinkLifetime     = 7 * 24 * time.Hour
-)
+const bucketsPath = "/v1/buckets"
 
 // NamesConfig enables the routes under /v1/buckets.
 type NamesConfig struct {
@@ -187,7 +183,7 @@ func (h *Handler) serveMetadata(current nameExchange) (int, error) {
 }
 
 func (h *Handler) serveLink(current nameExchange) (int, error) {
-	seconds, err := current.parseInteger("lifetime_s", int(defaultLinkLifetime.Seconds()), int(maxLinkLifetime.Seconds()))
+	seconds, err := current.parseInteger("lifetime_s", int(client.DefaultLinkLifetime.Seconds()), int(client.MaxLinkLifetime.Seconds()))
 	if err != nil {
 		return 0, err
 	}

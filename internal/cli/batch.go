@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/transfer"
+)
+
+const maxParallelism = 1024
+
+// batchRun is one run of a command that may work on many files.
+type batchRun struct {
+	command   *cobra.Command
+	arguments []string
+	archive   *client.Client
+	options   transfer.Options
+	batch     *transfer.Batch
+}
+
+// newBatchCommand is newClientCommand with --parallel, --overwrite and --quiet.
+func newBatchCommand(command *cobra.Command, action func(context.Context, *batchRun) error, completers ...completer) *cobra.Command {
+	var options transfer.Options
+	flags := command.Flags()
+	flags.IntVar(&options.Parallelism, "parallel", transfer.DefaultParallelism, "small files in flight; a large file counts as up to 8")
+	flags.BoolVarP(&options.IsQuiet, "quiet", "q", false, "show no progress")
+	if command.Name() != "rm" {
+		flags.BoolVar(&options.Overwrite, "overwrite", false, "replace a destination that has different content")
+	}
+	return newClientCommand(command, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
+		if options.Parallelism < 1 || options.Parallelism > maxParallelism {
+			return cliutil.UsageErrorf("--parallel is %d; expected 1 to %d", options.Parallelism, maxParallelism)
+		}
+		options.Log = command.ErrOrStderr()
+		return action(ctx, &batchRun{command, arguments, archive, options, transfer.NewBatch(archive, options)})
+	}, completers...)
+}
+
+// runTasks prints a summary, also when some tasks fail. verb is a past participle, such as "stored".
+func (r *batchRun) runTasks(ctx context.Context, tasks []transfer.Task, verb, location string) error {
+	summary, err := r.batch.Run(ctx, tasks)
+	result := struct {
+		transfer.Summary
+		Location string `json:"location"`
+		Code     string `json:"code"`
+	}{summary, location, cliutil.GetExitCode(err).String()}
+	text := fmt.Sprintf("%s: %d %s", cliutil.EscapeText(location), summary.DoneCount, verb)
+	if summary.DoneBytes > 0 {
+		text += " (" + transfer.FormatBytes(summary.DoneBytes) + ")"
+	}
+	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, len(summary.Ignored), len(summary.Failed), summary.Seconds)
+	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
+}
+
+// isHash reports whether an argument is a SHA-256. A bucket's name is shorter.
+func isHash(argument string) bool {
+	decoded, err := hex.DecodeString(argument)
+	return err == nil && len(decoded) == 32
+}
+
+// parseName parses BUCKET or BUCKET/KEY, which may start with s3://.
+func parseName(argument string) (name client.Name, err error) {
+	name.Bucket, name.Key, _ = strings.Cut(strings.TrimPrefix(argument, "s3://"), "/")
+	if err = names.ValidateBucket(name.Bucket); name.Key != "" {
+		err = names.Name(name).Validate()
+	}
+	return name, cliutil.WithExitCode(cliutil.ExitUsage, err)
+}
+
+func isPrefix(name client.Name) bool { return name.Key == "" || strings.HasSuffix(name.Key, "/") }
+
+// makePrefix adds a final slash, so that "photos" does not select "photos-old/".
+func makePrefix(name client.Name) client.Name {
+	if !isPrefix(name) {
+		name.Key += "/"
+	}
+	return name
+}
+
+// selection is what a name on the command line refers to: one object, or those under a prefix.
+type selection struct {
+	objects  []client.Object
+	isPrefix bool
+	prefix   string
+}
+
+// selectObjects prefers the object with exactly that name. It fails with client.ErrNotFound if there is neither that
+// nor a key under the prefix, and with a usage error for a prefix unless isRecursive is set.
+func selectObjects(ctx context.Context, archive *client.Client, name client.Name, isRecursive bool) (selected selection, err error) {
+	if !isPrefix(name) {
+		if object, err := archive.StatObject(ctx, name); !errors.Is(err, client.ErrNotFound) {
+			return selection{objects: []client.Object{object}}, err
+		}
+	}
+	prefix := makePrefix(name)
+	selected = selection{isPrefix: true, prefix: prefix.Key}
+	for object, err := range archive.ListObjects(ctx, prefix) {
+		if err != nil {
+			return selected, err
+		}
+		if !isRecursive {
+			return selected, cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", prefix)
+		}
+		selected.objects = append(selected.objects, object)
+	}
+	if len(selected.objects) == 0 && name.Key != "" {
+		err = fmt.Errorf("%w: %v is no key or prefix", client.ErrNotFound, name)
+	}
+	return selected, err
+}

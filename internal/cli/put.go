@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/transfer"
+)
+
+const (
+	// standardStreamPath stands for standard input or standard output.
+	standardStreamPath = "-"
+	// defaultBucket receives a directory that is stored without a destination.
+	defaultBucket = "archive"
+)
+
+func newPutCommand() *cobra.Command {
+	return newBatchCommand(&cobra.Command{
+		Use:   "put PATH [BUCKET/KEY]",
+		Short: "Store a file or a directory",
+		Long: `Store a file, a directory, or standard input for '-'. A missing bucket is created.
+
+A file without a destination has only its SHA-256, which is printed. A directory without one goes to
+archive/NAME/. Running the command again skips the files that are already stored.`,
+		Example: `  holdfast put photo.jpg
+  holdfast put photo.jpg family/1998/
+  holdfast put scans family/letters`,
+		Args: cobra.RangeArgs(1, 2),
+	}, putPath, completePath, completeName)
+}
+
+func putPath(ctx context.Context, run *batchRun) error {
+	path, input := run.arguments[0], run.command.InOrStdin()
+	var destination client.Name
+	if len(run.arguments) == 2 {
+		var err error
+		if destination, err = parseName(run.arguments[1]); err != nil {
+			return err
+		}
+	}
+	if path != standardStreamPath {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if info.IsDir() {
+			return putDirectory(ctx, run, path, destination)
+		}
+		if isPrefix(destination) {
+			destination.Key += filepath.Base(path)
+		}
+		if input = file; info.Mode().IsRegular() && (info.Size() > 0 || isAtEnd(file)) {
+			return putFile(ctx, run, file, info.Size(), destination)
+		}
+	} else if destination.Bucket != "" && isPrefix(destination) {
+		return cliutil.UsageErrorf("the destination is %v; standard input needs a whole key", destination)
+	}
+	// A retry rereads the content, which a pipe does not allow.
+	return withSpoolFile(func(spool *os.File) error {
+		size, err := io.Copy(spool, input)
+		if err != nil {
+			return err
+		}
+		return putFile(ctx, run, spool, size, destination)
+	})
+}
+
+// isAtEnd tells an empty file from one that only reports size 0, as those in /proc do.
+func isAtEnd(file *os.File) bool {
+	_, err := file.ReadAt(make([]byte, 1), 0)
+	return errors.Is(err, io.EOF)
+}
+
+func putFile(ctx context.Context, run *batchRun, file *os.File, size int64, destination client.Name) error {
+	if destination.Bucket == "" {
+		var result client.PutResult
+		if _, err := run.batch.RunOne(ctx, transfer.Task{Size: size, Run: func(ctx context.Context, onProgress func(int64)) (_ bool, err error) {
+			result, err = run.archive.PutWithProgress(ctx, file, size, onProgress)
+			return false, err
+		}}); err != nil {
+			return err
+		}
+		return cliutil.PrintResult(run.command, result, result.SHA256+"\n")
+	}
+	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
+		return err
+	}
+	object, isUnchanged, err := run.batch.UploadFile(ctx, file, size, destination)
+	if err != nil {
+		return err
+	}
+	return cliutil.PrintResult(run.command, fileResult{Object: object, IsUnchanged: isUnchanged}, object.SHA256+"\n")
+}
+
+// fileResult is the JSON result of a put or get of one named file.
+type fileResult struct {
+	client.Object
+	Path        string `json:"path,omitempty"`
+	IsUnchanged bool   `json:"unchanged"`
+}
+
+func putDirectory(ctx context.Context, run *batchRun, directory string, destination client.Name) error {
+	if destination.Bucket == "" {
+		absolutePath, err := filepath.Abs(directory)
+		if err != nil {
+			return err
+		}
+		destination = client.Name{Bucket: defaultBucket, Key: strings.Trim(filepath.Base(absolutePath), string(filepath.Separator))}
+	}
+	destination = makePrefix(destination)
+	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
+		return err
+	}
+	tasks, err := run.batch.PlanUpload(ctx, directory, destination)
+	if err != nil {
+		return err
+	}
+	return run.runTasks(ctx, tasks, "stored", destination.String())
+}
+
+func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
+	_, err := r.archive.ListPage(ctx, bucket, client.ListOptions{Limit: 1})
+	if errors.Is(err, client.ErrNotFound) {
+		if err = r.archive.CreateBucket(ctx, bucket); err == nil && !r.options.IsQuiet {
+			fmt.Fprintf(r.command.ErrOrStderr(), "created bucket %s\n", bucket)
+		}
+	}
+	return err
+}
+
+func withSpoolFile(use func(*os.File) error) error {
+	spool, err := os.CreateTemp("", "holdfast-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(spool.Name())
+	defer spool.Close()
+	return use(spool)
+}

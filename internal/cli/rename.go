@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/transfer"
+)
+
+type copyFunction func(*client.Client, context.Context, client.Object, client.Name, client.CopyOptions) (client.Object, error)
+
+func newCopyCommand() *cobra.Command {
+	return newRenameCommand("cp", "Copy names without moving bytes", "copied", (*client.Client).CopyObject)
+}
+
+func newMoveCommand() *cobra.Command {
+	return newRenameCommand("mv", "Rename without moving bytes", "moved", (*client.Client).MoveObject)
+}
+
+func newRenameCommand(commandName, summary, verb string, copyObject copyFunction) *cobra.Command {
+	var isRecursive bool
+	command := newBatchCommand(&cobra.Command{Use: commandName + " BUCKET/KEY BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
+		func(ctx context.Context, run *batchRun) error {
+			return copyNames(ctx, run, isRecursive, verb, copyObject)
+		}, completeName, completeName)
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")
+	return command
+}
+
+func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string, copyObject copyFunction) error {
+	source, err := parseName(run.arguments[0])
+	if err != nil {
+		return err
+	}
+	destination, err := parseName(run.arguments[1])
+	if err != nil {
+		return err
+	}
+	selected, err := selectObjects(ctx, run.archive, source, isRecursive)
+	if err != nil {
+		return err
+	}
+	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
+		return err
+	}
+	options := client.CopyOptions{Overwrite: run.options.Overwrite}
+	if !selected.isPrefix {
+		if isPrefix(destination) {
+			destination.Key += path.Base(source.Key)
+		}
+		object, err := copyObject(run.archive, ctx, selected.objects[0], destination, options)
+		if err != nil {
+			return transfer.ExplainConflict(err)
+		}
+		return cliutil.PrintResult(run.command, object, "")
+	}
+	destination = makePrefix(destination)
+	sources := map[client.Name]bool{}
+	for _, object := range selected.objects {
+		sources[object.Name] = true
+	}
+	var tasks []transfer.Task
+	for _, object := range selected.objects {
+		target := client.Name{Bucket: destination.Bucket, Key: destination.Key + strings.TrimPrefix(object.Key, selected.prefix)}
+		if sources[target] {
+			return cliutil.UsageErrorf("%v is both a source and the destination of %v; use a prefix that does not overlap", target, object.Name)
+		}
+		// The marker of an empty directory has no counterpart at the top of a bucket.
+		if target.Key != "" || object.Size > 0 {
+			tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+				_, err := copyObject(run.archive, ctx, object, target, options)
+				return false, transfer.ExplainConflict(err)
+			}})
+		}
+	}
+	return run.runTasks(ctx, tasks, verb, destination.String())
+}
+
+func newRemoveCommand() *cobra.Command {
+	var isRecursive bool
+	command := newBatchCommand(&cobra.Command{
+		Use:   "rm {SHA256 | BUCKET/KEY}",
+		Short: "Delete a file or a name; an unknown one is not an error",
+		Long:  "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, run *batchRun) error {
+		if !isHash(run.arguments[0]) {
+			return removeNames(ctx, run, isRecursive)
+		}
+		if err := run.archive.Delete(ctx, run.arguments[0]); err != nil {
+			return err
+		}
+		return cliutil.PrintResult(run.command, map[string]string{"sha256": strings.ToLower(run.arguments[0])}, "")
+	}, completeName)
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")
+	return command
+}
+
+func removeNames(ctx context.Context, run *batchRun, isRecursive bool) error {
+	name, err := parseName(run.arguments[0])
+	if err != nil {
+		return err
+	}
+	if name.Key == "" && !isRecursive {
+		return cliutil.UsageErrorf("%s is no SHA-256 or BUCKET/KEY; pass --recursive for every key of a bucket", run.arguments[0])
+	}
+	selected, err := selectObjects(ctx, run.archive, name, isRecursive)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if !isRecursive {
+		if len(selected.objects) > 0 {
+			if err := run.archive.DeleteObject(ctx, name); err != nil {
+				return err
+			}
+		}
+		return cliutil.PrintResult(run.command, name, "")
+	}
+	var tasks []transfer.Task
+	for _, object := range selected.objects {
+		tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+			return false, run.archive.DeleteObject(ctx, object.Name)
+		}})
+	}
+	return run.runTasks(ctx, tasks, "deleted", name.String())
+}

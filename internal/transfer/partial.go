@@ -1,0 +1,121 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+)
+
+const (
+	partialPrefix, partialSuffix = ".holdfast-", ".partial"
+	// minResumeBytes is the size from which a failed download leaves its partial file for the next run.
+	minResumeBytes = 4 << 20
+	// syncBytes is how much is written between background syncs, so that the final sync has little left.
+	syncBytes = 64 << 20
+)
+
+func isPartialName(baseName string) bool {
+	baseName = strings.ToLower(baseName)
+	return strings.HasPrefix(baseName, partialPrefix) && strings.HasSuffix(baseName, partialSuffix)
+}
+
+// makePartialPath depends on the content, so a partial file never continues with another version's bytes. Two
+// processes that share one write the same bytes at the same offsets.
+func makePartialPath(path string, file client.File) string {
+	digest := sha256.Sum256([]byte(file.SHA256 + filepath.Base(path)))
+	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%x%s", partialPrefix, digest[:12], partialSuffix))
+}
+
+// openPartial returns a partial file, and how many bytes of it an earlier run wrote.
+func openPartial(root *os.Root, path string, mode fs.FileMode) (*os.File, int64, error) {
+	file, err := root.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	if !errors.Is(err, fs.ErrExist) {
+		return file, 0, err
+	}
+	info, err := root.Lstat(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, 0, newConflictError("%s is not a regular file; remove it", filepath.Join(root.Name(), path))
+	}
+	file, err = root.OpenFile(path, os.O_RDWR, 0)
+	return file, info.Size(), err
+}
+
+// writeFile downloads an object into a partial file beside path, and passes that to commit once it is verified and
+// synced. existing, if not nil, describes the file whose permissions it takes.
+func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, existing fs.FileInfo, object client.Object, onProgress func(int64),
+	commit func(partialPath string) error,
+) error {
+	partialPath, mode := makePartialPath(path, object.File), fs.FileMode(0o666)
+	if existing != nil {
+		mode = existing.Mode().Perm()
+	}
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		partial, receivedBytes, err := openPartial(root, partialPath, mode)
+		if err != nil {
+			return err
+		}
+		output := &partialWriter{file: partial, offset: receivedBytes, onProgress: onProgress}
+		var received io.Reader
+		if receivedBytes > 0 {
+			received = io.NewSectionReader(partial, 0, receivedBytes)
+		}
+		if err = cmp.Or(b.archive.Download(ctx, object.File, received, output), output.waitForSync()); err == nil {
+			err = partial.Sync()
+		}
+		if err = cmp.Or(err, partial.Close()); err == nil {
+			// Some filesystems refuse times, which is no reason to discard the content.
+			_ = root.Chtimes(partialPath, time.Time{}, object.GetModTime())
+			err = commit(partialPath)
+		}
+		isResumable := output.offset >= minResumeBytes && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable))
+		if err != nil && !isResumable {
+			_ = root.Remove(partialPath) // The next run replaces a file that is left.
+		}
+		// A crash may have damaged the earlier run's bytes.
+		if !isFirstAttempt || receivedBytes == 0 || !errors.Is(err, client.ErrHashMismatch) {
+			return err
+		}
+	}
+}
+
+type partialWriter struct {
+	file                 *os.File
+	offset, syncedOffset int64
+	onProgress           func(int64)
+	// syncResult is not nil from the start of a background sync until its result is read.
+	syncResult chan error
+}
+
+func (w *partialWriter) Write(data []byte) (int, error) {
+	count, err := w.file.WriteAt(data, w.offset)
+	w.offset += int64(count)
+	w.onProgress(w.offset)
+	if err == nil && w.offset-w.syncedOffset >= syncBytes && (w.syncResult == nil || len(w.syncResult) > 0) {
+		err = w.waitForSync()
+		result := make(chan error, 1)
+		w.syncResult, w.syncedOffset = result, w.offset
+		go func() { result <- w.file.Sync() }()
+	}
+	return count, err
+}
+
+// waitForSync returns the error of the background sync, which a later sync would not repeat.
+func (w *partialWriter) waitForSync() (err error) {
+	if w.syncResult != nil {
+		err, w.syncResult = <-w.syncResult, nil
+	}
+	return err
+}
