@@ -63,6 +63,7 @@ func (g *Generator) Preload(ctx context.Context) (PreloadReport, error) {
 // Options.RetryTimeout. A file that stays unreadable is a violation.
 func (g *Generator) Audit(ctx context.Context) (AuditReport, error) {
 	start := time.Now()
+	defer g.startHealthChecks(ctx)()
 	files := g.ranking.listFiles()
 	retries := &retrier{start: start, timeout: g.options.RetryTimeout}
 	var unreadableCount, cacheHitCount atomic.Int64

@@ -53,7 +53,7 @@ type Options struct {
 	Slice partition.Slice `json:"-"`
 	// StartTime, unless zero, is when Run sends its first request.
 	StartTime time.Time `json:"-"`
-	// HealthInterval, unless zero, is the time between health checks during Run. Gateways that fail one get no requests.
+	// HealthInterval, unless zero, is the time between health checks during Run and Audit. Gateways that fail one get no requests.
 	HealthInterval time.Duration `json:"-"`
 	// BulkConcurrency is the number of concurrent requests of Preload and Audit.
 	BulkConcurrency int `json:"-"`
