@@ -148,6 +148,7 @@ type peerState struct {
 	probedAt       time.Time
 	isProbing      bool
 	penalizedUntil time.Time
+	connectionAge  connectionAge
 }
 
 // estimate predicts one fetch from one holder.
@@ -187,12 +188,13 @@ func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
 	}
 	transferSeconds := float64(result.loadBytes) * secondsPerByte
 	seconds := p.latencySeconds*freshness + transferSeconds
+	ageCost := p.connectionAge.observeConnection(details.GetConnectionId(), now)
 	isSilent := !p.silentSince.IsZero()
 	isSuspect := now.Before(p.penalizedUntil) || (isSilent && now.Sub(p.silentSince) > p.scheduler.getProbeDelay())
 	p.mutex.Unlock()
 
 	result.transferTime, result.duration = convertSeconds(transferSeconds), convertSeconds(seconds)
-	result.cost = (baseCostSeconds + seconds) * (1 + costJitter*rand.Float64())
+	result.cost = (baseCostSeconds + seconds) * ageCost * (1 + costJitter*rand.Float64())
 	if !peers.IsLocal(p.id) {
 		result.cost *= forwardedCost
 	}

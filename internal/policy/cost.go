@@ -2,10 +2,11 @@ package policy
 
 const (
 	// A slot's cost is E[copyDiscount^reachable].
-	copyDiscount = 0.1
-	// These are the probabilities that all peers of one zone, or of one network, are offline together.
+	copyDiscount = 0.02
+	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
+	// an outage concentrates its unreachable time in the worst hour.
 	zoneOutageProbability    = 0.001
-	networkOutageProbability = 0.005
+	networkOutageProbability = 0.05
 	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
 	minCost = 1e-20
 )

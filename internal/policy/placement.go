@@ -12,6 +12,8 @@ const (
 	maxDrawCount = 4 * sampleCount
 	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
 	swapPassCount = 2
+	// gapWeight is the score, as a multiple of a typical set's cost, of a destination's departure before a holder returns.
+	gapWeight = 3
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )
@@ -25,6 +27,8 @@ type search struct {
 	ignoresCapacity bool
 	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
 	costScale float64
+	// gap is set for a repair, whose destination should stay online until a holder returns.
+	gap *waitForecast
 
 	best      PeerIndex
 	bestScore float64
@@ -133,7 +137,7 @@ func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search
 	p.set.reset(population)
 	for _, holder := range holders {
 		state := population.Classify(holder)
-		p.set.addHolder(holder, &population.profiles[holder], p.estimateHolder(holder, state).survival, state.IsReachable())
+		p.set.addHolder(holder, &population.profiles[holder], population.estimateSurvival(holder), state.IsReachable())
 	}
 	referenceCost := p.typicalCost
 	if p.selectionCount == 0 {
@@ -227,6 +231,9 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 		return isUnderLimit
 	}
 	score := price + cost*float64(p.set.computeOutageMultiplier(profile))
+	if score < s.bestScore && s.gap != nil {
+		score += float64(gapWeight * p.estimateGapRisk(index, s.gap))
+	}
 	if score >= s.bestScore {
 		return isUnderLimit
 	}

@@ -9,14 +9,27 @@ import (
 const (
 	// A peer's price, as a fraction of a typical set's cost, is basePrice at its fair load and grows by a factor of
 	// exp(priceSteepness) with each further multiple of it.
-	basePrice      = 0.025
+	basePrice      = 0.004
 	priceSteepness = 2
 	// loadLimit is the multiple of its fair load at which a peer is selected only if no other peer is eligible.
-	loadLimit = 3
+	loadLimit = 5
+	// fullDiskPrice is added times the eighth power of the peer's disk utilization.
+	fullDiskPrice = 0.5
+	// A band's price is 1 when its peers' mean load is bandLoadTarget times the mean of all peers, and grows by a factor
+	// of exp(bandSteepness) with each further multiple. The first band's target is lower, because its peers are worth a
+	// higher price and must stay below 3 times the mean: 15% of all bytes.
+	bandLoadTarget       = 2.6
+	stableBandLoadTarget = 2.5
+	bandSteepness        = 6
+	// A band is overloaded from bandLoadLimit times the mean.
+	bandLoadLimit = 2.9
+	// Band prices are computed as if bandSlackVolumes more volumes were stored, so that the first few do not move them.
+	bandSlackVolumes = 100
 	// priceResolution is the number of price table entries per multiple of the fair load.
 	priceResolution = 128
 	// overloadPrice exceeds the score of every peer that is under loadLimit.
-	overloadPrice = 1e30
+	overloadPrice       = 1e30
+	overloadedBandPrice = 1e6
 
 	// loadRecountInterval is the time between exact recounts of the members' total load.
 	loadRecountInterval = time.Hour
@@ -41,6 +54,9 @@ type Planner struct {
 	// memberLoad is the total load of the members. It lags changes of membership by up to loadRecountInterval.
 	memberLoad    int64
 	loadCountedAt time.Duration
+	// bandLoads holds the load of each band's unexpired peers, with the same lag.
+	bandLoads    [bandCount]int64
+	bandRevision int
 
 	// typicalCost is a moving average of the cost of new holder sets.
 	typicalCost    float64
@@ -48,7 +64,8 @@ type Planner struct {
 
 	budgets       []transferBudget
 	transferCount int
-	estimates     []holderEstimate
+	// intervalSlots holds the slot of each forecast interval.
+	intervalSlots [intervalCount]uint8
 
 	// These buffers are reused between calls.
 	set     holderSet
@@ -76,6 +93,9 @@ func (p *Planner) AddLoad(index PeerIndex, deltaBytes int64) {
 	if p.population.statuses[index].isMember {
 		p.memberLoad += deltaBytes
 	}
+	if p.population.Classify(index) != StateExpired {
+		p.bandLoads[p.population.profiles[index].band] += deltaBytes
+	}
 }
 
 // syncPopulation sizes the per-peer state for the current population, and recounts memberLoad when that is due.
@@ -83,12 +103,18 @@ func (p *Planner) syncPopulation() {
 	population := p.population
 	p.loads = extendSlice(p.loads, population.CountPeers())
 	p.budgets = extendSlice(p.budgets, population.CountPeers())
-	p.estimates = extendSlice(p.estimates, population.CountPeers())
-	if p.memberLoad > 0 && population.now-p.loadCountedAt < loadRecountInterval {
+	for interval, middle := range intervalMiddles {
+		p.intervalSlots[interval] = uint8(getSlot(population.now + middle))
+	}
+	if p.memberLoad > 0 && p.bandRevision == population.bandRevision && population.now-p.loadCountedAt < loadRecountInterval {
 		return
 	}
 	p.memberLoad, p.loadCountedAt = 0, population.now
+	p.bandLoads, p.bandRevision = [bandCount]int64{}, population.bandRevision
 	for index, load := range p.loads {
+		if population.Classify(PeerIndex(index)) != StateExpired {
+			p.bandLoads[population.profiles[index].band] += load
+		}
 		if population.statuses[index].isMember {
 			p.memberLoad += load
 		}
@@ -101,29 +127,48 @@ type pricing struct {
 	// A peer's fair load is loadShare*meanLoad + slack. The slack keeps prices smooth while peers hold few volumes.
 	meanLoad, slack float32
 	shardCount      float32
+	bandPrices      [bandCount]float32
 }
 
 func (p *Planner) newPricing(volumeBytes int64) pricing {
 	volumeBytes = max(volumeBytes, 0)
-	meanLoad := float32(float64(p.memberLoad) / max(p.population.memberLoadShare, 0.5))
-	return pricing{
+	meanLoad := float32(float64(p.memberLoad) / max(p.population.memberLoadShare, 0.1))
+	result := pricing{
 		volumeBytes: volumeBytes,
 		meanLoad:    meanLoad,
 		slack:       min(float32(volumeBytes), meanLoad) + 1,
 		shardCount:  float32(p.shardCount),
 	}
+	totalLoad := float64(volumeBytes)*bandSlackVolumes + 1
+	for _, load := range p.bandLoads {
+		totalLoad += float64(load)
+	}
+	for band, share := range p.population.bandShares {
+		ratio, target := float64(p.bandLoads[band])/(totalLoad*float64(share)), bandLoadTarget
+		if band == 0 {
+			target = stableBandLoadTarget
+		}
+		switch {
+		case share == 0:
+		case ratio >= bandLoadLimit:
+			result.bandPrices[band] = overloadedBandPrice
+		default:
+			result.bandPrices[band] = float32(math.Exp(bandSteepness * (ratio - target)))
+		}
+	}
+	return result
 }
 
-// computePrice prices a peer by its load relative to its fair load, or by its disk utilization if that is worse.
-// Utilization enters as its fourth power, so it matters only near the shard's share of the disk, where it reaches loadLimit.
+// computePrice prices a peer by its load relative to its fair load, its band's load, and the utilization of the shard's
+// share of its disk.
 func (p *pricing) computePrice(profile *placementProfile, load int64) float64 {
-	utilization := float32(load) * p.shardCount * profile.inverseCapacity
-	squared := utilization * utilization
-	ratio := max(float32(load)/(profile.loadShare*p.meanLoad+p.slack), loadLimit*squared*squared)
-	if ratio >= loadLimit {
-		return overloadPrice * float64(ratio)
+	utilization := float32(load) * p.shardCount / float32(profile.capacityBytes)
+	ratio := float32(load) / (profile.loadShare*p.meanLoad + p.slack)
+	if ratio >= loadLimit || utilization >= 1 {
+		return overloadPrice * float64(max(ratio, utilization*loadLimit))
 	}
-	return float64(priceTable[int(ratio*priceResolution)])
+	squared := utilization * utilization
+	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + fullDiskPrice*(squared*squared)*(squared*squared))
 }
 
 // hasCapacity reports whether the volume can fit on the peer, given only this shard's load.

@@ -68,7 +68,7 @@ func newDiurnalPopulation(peerCount int) *Population {
 }
 
 func TestPackageImportsNoIO(t *testing.T) {
-	allowed := []string{"cmp", "fmt", "math", "math/cmplx", "math/rand/v2", "slices", "strings", "time"}
+	allowed := []string{"cmp", "fmt", "math", "math/bits", "math/cmplx", "math/rand/v2", "slices", "strings", "time"}
 	description, err := build.ImportDir(".", 0)
 	if err != nil {
 		t.Fatal(err)

@@ -12,8 +12,9 @@ const (
 	refreshTick       = 3 * time.Minute
 	refreshBatchCount = 60
 
-	// referenceUplink is 20 Mbit/s, the uplink of a peer whose load share is 1.
-	referenceUplink = 2_500_000
+	// A peer's fair load is proportional to its capacity within these bounds.
+	minShareCapacity = 50_000_000_000
+	maxShareCapacity = 500_000_000_000
 	// unlimitedUplink is 1 Gbit/s, the rate assumed for a peer without an uplink limit.
 	unlimitedUplink = 125_000_000
 )
@@ -28,8 +29,9 @@ type Population struct {
 	profiles []placementProfile
 	peers    []peerRecord
 
-	labels     labelTable
-	departures departureLog
+	labels      labelTable
+	departures  departureLog
+	calibration calibration
 
 	// candidates lists the online peers that accept new data.
 	candidates                                         []PeerIndex
@@ -38,14 +40,18 @@ type Population struct {
 	onlineCount                                        int
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
+	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
+	bandShares   [bandCount]float32
+	bandRevision int
 }
 
 type peerStatus struct {
 	// absence is the observed offline time since the peer was last online, up to changedAt.
 	absence   time.Duration
 	changedAt time.Duration
-	revision  uint32
-	presence  Presence
+	// sessionStart is the time of the last arrival.
+	sessionStart time.Duration
+	presence     Presence
 	// isMember marks an accepting peer that has been online and had not expired at its last update.
 	isMember bool
 }
@@ -57,10 +63,10 @@ type placementProfile struct {
 	// outageGain is the factor by which losing this peer raises a set's cost: 1 over the mean of weights.
 	outageGain float32
 	// loadShare is the peer's fair load relative to other peers.
-	loadShare       float32
-	inverseCapacity float32
-	factors         Factors
-	capacityBytes   int64
+	loadShare     float32
+	band          uint8
+	factors       Factors
+	capacityBytes int64
 }
 
 type peerRecord struct {
@@ -75,14 +81,16 @@ type peerRecord struct {
 
 // NewPopulation returns an empty Population. The settings must have passed Validate.
 func NewPopulation(settings Settings) *Population {
-	return &Population{settings: settings, labels: newLabelTable()}
+	p := &Population{settings: settings, labels: newLabelTable()}
+	p.calibration.updateFactors(0)
+	return p
 }
 
 // AddPeer adds an accepting peer with presence Unknown and no history.
 func (p *Population) AddPeer(spec PeerSpec) PeerIndex {
 	index := PeerIndex(len(p.peers))
 	p.statuses = append(p.statuses, peerStatus{changedAt: p.now})
-	p.profiles = append(p.profiles, placementProfile{})
+	p.profiles = append(p.profiles, placementProfile{band: bandCount - 1})
 	p.peers = append(p.peers, peerRecord{isAccepting: true, history: history{recordedUntil: p.now}})
 	p.updateForecast(index)
 	p.UpdatePeer(index, spec)
@@ -97,13 +105,12 @@ func (p *Population) UpdatePeer(index PeerIndex, spec PeerSpec) {
 	if spec.UplinkBytesPerSecond > 0 {
 		peer.uplink = float64(spec.UplinkBytesPerSecond)
 	}
-	// The uplink is self-declared, so its influence is weak and bounded.
-	profile.loadShare = float32(min(max(math.Pow(peer.uplink/referenceUplink, 0.25), 0.5), 1.5))
 	profile.capacityBytes = math.MaxInt64
 	if spec.CapacityBytes > 0 {
 		profile.capacityBytes = spec.CapacityBytes
 	}
-	profile.inverseCapacity = 1 / float32(profile.capacityBytes)
+	// The capacity is self-declared, so its influence is bounded.
+	profile.loadShare = float32(min(max(profile.capacityBytes, minShareCapacity), maxShareCapacity)) / maxShareCapacity
 	p.labels.applySpec(&peer.labels, index, spec)
 	profile.factors = p.labels.getFactors(peer.labels.group)
 	p.addToTotals(index)
@@ -127,19 +134,21 @@ func (p *Population) Observe(index PeerIndex, presence Presence, now time.Durati
 	}
 	p.recordPresence(index, presence)
 	p.recordHistory(index)
-	status.absence = p.getAbsence(index)
+	absence := p.getAbsence(index)
 	switch {
 	case presence == Online:
-		if peer.hasBeenOnline && status.absence > 0 {
-			peer.history.addAbsence(status.absence)
+		if peer.hasBeenOnline && absence > 0 {
+			p.recordTransition(index, arrival)
 		}
-		peer.hasBeenOnline, status.absence = true, 0
+		if !peer.hasBeenOnline || absence > 0 {
+			status.sessionStart = p.now
+		}
+		peer.hasBeenOnline, absence = true, 0
 	case presence == Offline && status.presence == Online:
-		peer.history.departures[getSlot(p.now)]++
+		p.recordTransition(index, departure)
 	}
 	p.removeFromTotals(index)
-	status.presence, status.changedAt = presence, p.now
-	status.revision++
+	status.presence, status.changedAt, status.absence = presence, p.now, absence
 	p.addToTotals(index)
 }
 
@@ -160,6 +169,10 @@ func (p *Population) Advance(now time.Duration) {
 			p.updateForecast(index)
 			p.addToTotals(index)
 		}
+	}
+	if elapsed := now.Truncate(calibrationInterval) - previous.Truncate(calibrationInterval); elapsed > 0 {
+		p.calibration.updateFactors(elapsed)
+		p.assignBands()
 	}
 	if now/day != previous/day {
 		p.learnGroups()
@@ -196,9 +209,9 @@ func (p *Population) GetGroupName(index PeerIndex) string {
 	return p.labels.formatGroupName(p.profiles[index].factors)
 }
 
-// GetAvailability returns the forecast fraction of time for which the peer is online.
+// GetAvailability returns the fraction of its recent history for which the peer was online. It is low for a newcomer.
 func (p *Population) GetAvailability(index PeerIndex) float64 {
-	return float64(p.peers[index].forecast.availability)
+	return float64(p.peers[index].forecast.uptime)
 }
 
 // CountPeers returns the number of peers that have been added.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -60,20 +61,29 @@ func TestForecastLearnsDailyPattern(t *testing.T) {
 	isOnline := func(_ int, now time.Duration) bool { return isInDailyPeriod(now, 8, 14) }
 	replaySchedule(population, 20*day+12*time.Hour, time.Hour, isOnline)
 	if weights := population.profiles[0].weights; weights[12] > 0.2 || weights[3] < 0.9 {
-		t.Errorf("weights are %.2f at 12:00 and %.2f at 03:00; expected nearly 0.1 and 1", weights[12], weights[3])
+		t.Errorf("weights are %.2f at 12:00 and %.2f at 03:00; expected nearly 0 and 1", weights[12], weights[3])
 	}
-	noonRisk := population.estimateDeparture(0, time.Hour)
+	forecastNextHour := func(kind transition) float32 {
+		planner := NewPlanner(population, 1, 1)
+		planner.syncPopulation()
+		rates := planner.forecastRates(0, kind, population.getAge(0))
+		return 1 - forecastWait(&rates).remaining[slices.Index(intervalEnds[:], time.Hour)]
+	}
+	noonRisk := forecastNextHour(departure)
 	replaySchedule(population, 20*day+21*time.Hour+30*time.Minute, 30*time.Minute, isOnline)
-	if eveningRisk := population.estimateDeparture(0, time.Hour); eveningRisk < 10*noonRisk {
+	if eveningRisk := forecastNextHour(departure); eveningRisk < 10*noonRisk {
 		t.Errorf("departure probability is %.3f at 21:30 and %.3f at 12:00; expected a ratio above 10", eveningRisk, noonRisk)
 	}
+	replaySchedule(population, 21*day+time.Hour, 30*time.Minute, isOnline)
+	nightReturn := forecastNextHour(arrival)
 	replaySchedule(population, 21*day+7*time.Hour+30*time.Minute, 30*time.Minute, isOnline)
-	if soon, ever := population.estimateReturn(0, time.Hour); soon < 0.9 || ever < 0.99 {
-		t.Errorf("return probabilities at 07:30 are %.3f and %.3f; expected nearly 1", soon, ever)
+	if morningReturn := forecastNextHour(arrival); morningReturn < 10*nightReturn {
+		t.Errorf("return probability is %.3f at 07:30 and %.3f at 01:00; expected a ratio above 10", morningReturn, nightReturn)
 	}
-	population.Advance(31 * day)
-	if _, ever := population.estimateReturn(0, time.Hour); ever > 0.2 {
-		t.Errorf("return probability after 10 days is %.3f; expected below 0.2", ever)
+	morningSurvival := population.estimateSurvival(0)
+	population.Advance(23*day + 12*time.Hour)
+	if lateSurvival := population.estimateSurvival(0); morningSurvival < 0.7 || lateSurvival > 0.4 {
+		t.Errorf("survival is %.3f after 9 hours and %.3f after 62; expected above 0.7 and below 0.4", morningSurvival, lateSurvival)
 	}
 }
 

@@ -8,18 +8,21 @@ import (
 )
 
 const (
-	// A volume is repaired when the probability that no copy is reachable within riskHorizon reaches riskThreshold.
-	riskHorizon   = time.Hour
-	riskThreshold = 0.003
-	// sharedDepartureRisk is added for a reachable holder in the same churn group as another.
-	sharedDepartureRisk = 0.03
+	// repairPrice is the number of unreachable hours that one repair is worth. It grows by a factor of slotPriceGrowth
+	// with each occupied slot, because a volume at the copy limit cannot be repaired at all.
+	repairPrice     = 0.0015
+	slotPriceGrowth = 1.5
+	maxPricedSpares = 3
 	// minSurvivingCopies is the expected number of existing copies below which a volume is repaired at once.
 	minSurvivingCopies = 3
 	// A volume waits below floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
 	maxRepairDelay     = 12 * time.Hour
 	repairDelayDivisor = 4
-	// estimateLifetime is the time for which a holderEstimate is reused while the peer's presence is unchanged.
-	estimateLifetime = 5 * time.Minute
+	// A waiting volume is assessed again after shortWait if waiting costs at least 1/nearMargin of a repair, else
+	// after longWait.
+	shortWait  = time.Minute
+	longWait   = 10 * time.Minute
+	nearMargin = 3
 
 	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
 	maxPeerTransfers = 4
@@ -43,6 +46,8 @@ type Volume struct {
 	UnwritableHolders []PeerIndex
 	// BelowFloorSince is the time, on the clock of Observe, at which the reachable count fell below Floor.
 	BelowFloorSince time.Duration
+	// WaitUntil is set by PlanRepairs. Until then, the caller may omit the volume unless it or a holder changes.
+	WaitUntil time.Duration
 }
 
 // Transfer is a decision to copy a volume from one peer to another.
@@ -57,17 +62,6 @@ type transferBudget struct {
 	outgoingCount, incomingCount int32
 }
 
-// holderEstimate caches the forecast for one holder's copies.
-type holderEstimate struct {
-	validUntil time.Duration
-	// survival is the probability that the copies still exist.
-	survival float32
-	// risk is the probability that the copies do not keep a volume reachable through riskHorizon.
-	risk       float32
-	revision   uint32
-	isNewcomer bool
-}
-
 type pendingRepair struct {
 	volumeIndex int
 	risk        float32
@@ -79,7 +73,7 @@ type pendingRepair struct {
 // have no running transfer. Each transfer holds part of the budgets until it is passed to FinishTransfer.
 //
 // A volume is repaired only while it has at least one and fewer than Floor reachable copies, and only if waiting for
-// a holder's return is unsafe or has lasted GetMaxRepairDelay. A new holder never raises the number of holders that
+// a holder's return costs more than a repair, is unsafe or has lasted GetMaxRepairDelay. A new holder never raises the number of holders that
 // have not expired above Target+Spare, and takes the last spare slot only if one copy is reachable.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
@@ -163,71 +157,46 @@ func (p *Population) countSlots(volume *Volume) int {
 	return holderCount + partialCount
 }
 
-// assessVolume returns the volume's risk, and whether it should be repaired now.
+// assessVolume returns the volume's risk, and whether it should be repaired now. If not, it sets WaitUntil.
 func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool) {
 	population, settings := p.population, &p.population.settings
-	var groupBuffer [16]int32
-	reachableGroups := groupBuffer[:0]
-	occupiedSlots, hasForecast := 0, false
-	var survivingCopies float32
-	repair.risk = 1
-	for _, holder := range volume.Holders {
-		state := population.Classify(holder)
-		if state == StateExpired {
-			continue
-		}
-		occupiedSlots++
-		estimate := p.estimateHolder(holder, state)
-		survivingCopies += estimate.survival
-		if state.IsReachable() {
-			group := population.profiles[holder].factors.Group
-			if slices.Contains(reachableGroups, group) {
-				estimate.risk = min(estimate.risk+sharedDepartureRisk, 1)
-			}
-			reachableGroups = append(reachableGroups, group)
-			hasForecast = hasForecast || !estimate.isNewcomer
-		}
-		repair.risk *= estimate.risk
-	}
-	reachableCount := len(reachableGroups)
-	canWait := hasForecast && repair.risk < riskThreshold && survivingCopies >= minSurvivingCopies &&
-		population.now-volume.BelowFloorSince < settings.GetMaxRepairDelay()
-	if reachableCount == 0 || reachableCount >= settings.Floor || canWait {
+	reachableCount, _ := population.countStates(volume.Holders)
+	if reachableCount == 0 || reachableCount >= settings.Floor {
 		return repair, false
 	}
-	for _, holder := range volume.PartialHolders {
-		if population.Classify(holder) != StateExpired {
-			occupiedSlots++
-		}
-	}
 	// The last spare slot is reserved for the last reachable copy and for an expired holder that returns.
-	spareSlots := settings.Spare
+	usedSpares, usableSpares := population.countSlots(volume)-settings.Target, settings.Spare
 	if reachableCount > 1 {
-		spareSlots = max(spareSlots-1, 0)
+		usableSpares = max(usableSpares-1, 0)
 	}
-	repair.hasFreeSlot = occupiedSlots-settings.Target < spareSlots
-	return repair, repair.hasFreeSlot || len(volume.PartialHolders) > 0
+	if repair.hasFreeSlot = usedSpares < usableSpares; !repair.hasFreeSlot && len(volume.PartialHolders) == 0 {
+		volume.WaitUntil = population.now + min(longWait, settings.GetMaxRepairDelay())
+		return repair, false
+	}
+	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
+	repair.risk = p.estimateWaitingCost(volume) / float32(price)
+	deadline := volume.BelowFloorSince + settings.GetMaxRepairDelay()
+	if repair.risk >= 1 || population.now >= deadline || !p.isWaitingSafe(volume.Holders) {
+		return repair, true
+	}
+	wait := longWait
+	if repair.risk*nearMargin >= 1 {
+		wait = shortWait
+	}
+	volume.WaitUntil = min(population.now+wait, population.now.Truncate(slotDuration)+slotDuration, deadline)
+	return repair, false
 }
 
-func (p *Planner) estimateHolder(index PeerIndex, state State) holderEstimate {
-	if state == StateExpired {
-		return holderEstimate{risk: 1}
+// isWaitingSafe reports whether enough copies probably still exist, and some reachable holder has a history.
+func (p *Planner) isWaitingSafe(holders []PeerIndex) bool {
+	population := p.population
+	var survivingCopies float32
+	hasForecast := false
+	for _, holder := range holders {
+		survivingCopies += population.estimateSurvival(holder)
+		hasForecast = hasForecast || population.Classify(holder).IsReachable() && population.peers[holder].forecast.observedHours >= newcomerHours
 	}
-	population, estimate := p.population, &p.estimates[index]
-	revision := population.statuses[index].revision
-	if population.now < estimate.validUntil && estimate.revision == revision {
-		return *estimate
-	}
-	*estimate = holderEstimate{validUntil: population.now + estimateLifetime, revision: revision, survival: 1}
-	if state == StateDeparted {
-		// A return helps only if it precedes the other holders' departures, on average halfway through the horizon.
-		returnProbability, survival := population.estimateReturn(index, riskHorizon/2)
-		estimate.risk, estimate.survival = 1-returnProbability, survival
-	} else {
-		estimate.risk = population.estimateDeparture(index, riskHorizon)
-		estimate.isNewcomer = population.peers[index].forecast.observedHours < newcomerHours
-	}
-	return *estimate
+	return hasForecast && survivingCopies >= minSurvivingCopies
 }
 
 // selectSource returns the online holder within its budget that would finish the transfer first, or noPeer.
@@ -253,6 +222,9 @@ func (p *Planner) selectSource(volume *Volume) PeerIndex {
 func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex {
 	population := p.population
 	s := p.prepareAddition(volume.Holders, volume.Bytes)
+	returnRates := p.forecastReturnRates(volume.Holders)
+	gap := forecastWait(&returnRates)
+	s.gap = &gap
 	required := diversity{group: p.set.findMissingDiversity(population).group}
 	for {
 		if partialHolder, exists := p.selectPartialHolder(volume, required); exists {

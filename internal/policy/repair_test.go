@@ -125,7 +125,7 @@ func TestPlanRepairsWaitsOnlyWhileSafe(t *testing.T) {
 	for _, transfer := range transfers {
 		actualIDs = append(actualIDs, transfer.VolumeID)
 	}
-	if expectedIDs := []uint64{4, 2, 3}; !slices.Equal(actualIDs, expectedIDs) {
+	if expectedIDs := []uint64{4, 3, 2}; !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("volumes %v are repaired; expected %v", actualIDs, expectedIDs)
 	}
 }
@@ -194,4 +194,25 @@ func BenchmarkPlanRepairs(b *testing.B) {
 		transferCount = len(transfers)
 	}
 	b.ReportMetric(float64(transferCount), "transfers/op")
+}
+
+func TestPlanRepairsWeighsLengthOfGap(t *testing.T) {
+	// Peer 0 departs at random times. Peers 1 to 7 are offline from 22:00 to 08:00.
+	population := newOnlinePopulation(defaultSettings, 12)
+	isOnline := func(index int, now time.Duration) bool {
+		return index == 0 && now/time.Hour%50 != 25 || index >= 8 || index > 0 && isInDailyPeriod(now, 8, 14)
+	}
+	planRepairs := func(now time.Duration) ([]Transfer, Volume) {
+		replaySchedule(population, now, 10*time.Minute, isOnline)
+		volumes := []Volume{{Holders: listRange(0, 8), BelowFloorSince: now}}
+		return NewPlanner(population, 1, 1).PlanRepairs(volumes), volumes[0]
+	}
+	if transfers, _ := planRepairs(20*day + 23*time.Hour); len(transfers) != 1 {
+		t.Errorf("got %v nine hours before the holders return; expected one transfer", transfers)
+	}
+	transfers, volume := planRepairs(21*day + 7*time.Hour + 50*time.Minute)
+	if len(transfers) != 0 || volume.WaitUntil <= population.now || volume.WaitUntil > population.now+longWait {
+		t.Errorf("got %v and a wait of %v ten minutes before the holders return; expected only a wait of up to %v",
+			transfers, volume.WaitUntil-population.now, longWait)
+	}
 }

@@ -82,6 +82,8 @@ type volumeWork struct {
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
 	belowFloor      seqset.Set
 	belowFloorSince time.Duration
+	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
+	waitUntil time.Duration
 	// repairing is the files that the running repair copies.
 	repairing seqset.Set
 	// failedDestinations maps the holders to which repairs keep failing to the time when they may be tried again.
@@ -311,7 +313,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	if work.belowFloor.IsEmpty() {
 		work.belowFloorSince = -1
 	}
-	work.belowFloor = belowFloor
+	work.belowFloor, work.waitUntil = belowFloor, 0
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if !work.repairing.IsEmpty() && work.repairing.Intersect(lacking).IsEmpty() {
 		work.transfer.cancel()

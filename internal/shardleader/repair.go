@@ -94,12 +94,17 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 			if state.work.belowFloorSince < 0 {
 				state.work.belowFloorSince = table.Now
 			}
-			volumes = append(volumes, m.describeVolume(state))
+			if table.Now >= state.work.waitUntil {
+				volumes = append(volumes, m.describeVolume(state))
+			}
 		}
 		for _, transfer := range m.planner.PlanRepairs(volumes) {
 			if !m.startRepair(ctx, transfer, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
 				m.planner.FinishTransfer(transfer)
 			}
+		}
+		for _, volume := range volumes {
+			m.volumes[volume.ID].work.waitUntil = volume.WaitUntil
 		}
 	})
 	m.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))

@@ -3,17 +3,20 @@ package simulate
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
 const (
 	// Each hour's read load is routed in readSamplesPerMember equal parts per member, each for a random volume.
-	readSamplesPerMember = 16
+	readSamplesPerMember = 8
 	// These mirror the gateway's choice of a holder for one stripe.
 	stripeBytes        = 256 << 10
 	readLatencySeconds = 0.03
 	readCostJitter     = 0.25
+	longSessionAge     = 24 * time.Hour
+	longSessionCost    = 2
 
 	endOfHolders policy.PeerIndex = -1
 )
@@ -65,7 +68,7 @@ func (h *shard) drawReadSample(count int, seed uint64) {
 }
 
 // routeRead adds rate to the holder with the lowest expected completion time. As in the gateway, a holder that has
-// served more than the others costs up to twice as much.
+// served more than the others costs up to twice as much, and one with a long session twice as much again.
 func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 	meanRate := 1.0
 	for _, index := range holders {
@@ -78,6 +81,9 @@ func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 		// Beyond saturation the idle rate stays positive and keeps falling, so the least overloaded holder wins.
 		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
 		cost := (readLatencySeconds + stripeBytes/idleRate) * (1 + readCostJitter*s.random.Float64()) * (1 + p.readRate/(p.readRate+meanRate))
+		if s.now-p.onlineSince >= longSessionAge {
+			cost *= longSessionCost
+		}
 		if cost < bestCost {
 			best, bestCost = p, cost
 		}

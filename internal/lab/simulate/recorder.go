@@ -20,6 +20,7 @@ const (
 
 // recorder accumulates what the shards' totals do not.
 type recorder struct {
+	ranking []policy.PeerIndex
 	hours   []HourReport
 	outages []OutageReport
 	// These are the totals at the end of the previous step and of the previous hour.
@@ -29,17 +30,26 @@ type recorder struct {
 	countedCopies, countedVolumes            int
 }
 
-// markStablePeers marks the 5% of members with the most online time after the warm-up.
-func (s *simulation) markStablePeers() {
-	uptimes, order := make([]time.Duration, len(s.peers)), make([]int, len(s.peers))
+// rankPeers returns the peers in descending order of their online time after the warm-up.
+func (s *simulation) rankPeers() []policy.PeerIndex {
+	uptimes, ranking := make([]time.Duration, len(s.peers)), make([]policy.PeerIndex, len(s.peers))
 	for index, p := range s.trace.Peers {
-		order[index] = index
+		ranking[index] = policy.PeerIndex(index)
 		for _, session := range p.Sessions {
 			uptimes[index] += max(session.End-max(session.Start, s.start), 0)
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(uptimes[b], uptimes[a]) })
-	for _, index := range order[:int(math.Ceil(stablePeerShare*float64(s.memberCount)))] {
+	slices.SortStableFunc(ranking, func(a, b policy.PeerIndex) int { return cmp.Compare(uptimes[b], uptimes[a]) })
+	return ranking
+}
+
+// markStablePeers marks the highest-ranked 5% of the peers that have joined and have not expired.
+func (s *simulation) markStablePeers() {
+	current := slices.DeleteFunc(slices.Clone(s.recorder.ranking), func(index policy.PeerIndex) bool {
+		s.peers[index].isStable = false
+		return s.peers[index].nextSession == 0 || s.population.Classify(index) == policy.StateExpired
+	})
+	for _, index := range current[:int(math.Round(stablePeerShare*float64(len(current))))] {
 		s.peers[index].isStable = true
 	}
 }

@@ -28,6 +28,10 @@ func (h *shard) startRepairs() {
 			counters.isQueued = false
 			return true
 		}
+		if counters.waitSteps > 0 {
+			counters.waitSteps--
+			return false
+		}
 		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay {
 			h.candidates = append(h.candidates, policy.Volume{
 				ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders, BelowFloorSince: v.belowFloorSince,
@@ -47,6 +51,11 @@ func (h *shard) startRepairs() {
 		h.totals.startedRepairs++
 		if h.settings.Name == policy.NameTotalRecall {
 			h.forgetOfflineHolders(id)
+		}
+	}
+	for _, candidate := range h.candidates {
+		if candidate.WaitUntil > s.now {
+			h.counters[candidate.ID].waitSteps = uint16((candidate.WaitUntil - s.now - 1) / s.options.Step)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type volumeCounters struct {
 	// onlineCount is the true number of online holders, and reachableCount the number that the policy sees.
 	onlineCount, reachableCount int16
 	isQueued                    bool
+	// waitSteps is the number of steps for which the policy need not see the volume again.
+	waitSteps uint16
 }
 
 type loadChange struct {
@@ -150,6 +152,7 @@ func (h *shard) applySeenChange(current change) {
 
 func (h *shard) adjustReachableCount(id int32, delta int16) {
 	counters := &h.counters[id]
+	counters.waitSteps = 0
 	if counters.reachableCount += delta; counters.reachableCount < h.startBelow && !counters.isQueued {
 		counters.isQueued, h.volumes[id].belowFloorSince = true, h.simulation.now
 		h.repairQueue = append(h.repairQueue, id)

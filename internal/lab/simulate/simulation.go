@@ -27,8 +27,8 @@ const (
 
 // peer is a peer's true state. Shards only read it.
 type peer struct {
-	// onlineUntil is the end of the current session, or of the last one.
-	onlineUntil time.Duration
+	// These delimit the current session, or the last one.
+	onlineSince, onlineUntil time.Duration
 	// uplink and readRate are in bytes per second.
 	uplink, readRate float64
 	// usedBytes includes staged transfers.
@@ -129,7 +129,7 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	for index := range s.options.ShardCount {
 		s.shards = append(s.shards, newShard(s, index))
 	}
-	s.markStablePeers()
+	s.recorder.ranking = s.rankPeers()
 	s.prepareOutageReports(outagePeerCount)
 	return s, nil
 }
@@ -162,6 +162,7 @@ func (s *simulation) runStep() {
 	s.mergeLoads()
 	s.recordStep()
 	if s.now%time.Hour == 0 {
+		s.markStablePeers()
 		s.sampleReads()
 		s.recordHour()
 	}
@@ -196,7 +197,7 @@ func (s *simulation) applyEvents() {
 			s.undetected = append(s.undetected, current)
 			continue
 		}
-		p.onlineUntil = s.trace.Peers[event.Peer].Sessions[p.nextSession].End
+		p.onlineSince, p.onlineUntil = event.Time, s.trace.Peers[event.Peer].Sessions[p.nextSession].End
 		p.nextSession++
 		if !p.isSeenOnline {
 			s.population.Advance(event.Time)
