@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
@@ -24,6 +23,11 @@ const (
 	// While a fetch waits for stalled holders, it asks those that were unreachable or overloaded again.
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
+
+	// A fetch accepts this much extra expected time to use a holder that has served less. Peers that are always online
+	// hold the most copies, so this moves reads to the others while those are online.
+	detourSeconds        = 0.04
+	detourSecondsPerByte = 0.1e-6
 )
 
 var errCorruptCopy = link.Errorf(link.CodeCorrupt, "the copy failed verification")
@@ -190,20 +194,24 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 		totalServedBytes += candidate.servedBytes
 		candidates = append(candidates, candidate)
 	}
+	maxDetour := experiment("DETOUR", detourSeconds) + detourSecondsPerByte*float64(f.chunks.getSealedLength(f.file.size))
 	for _, candidate := range candidates {
-		// A holder that has served more than the others costs up to twice as much. Peers that are always online
-		// serve the most, so this moves reads to the others while those are online.
-		if exponent := experiment("FAIR", 0); exponent > 0 {
-			candidate.cost *= math.Pow(1+candidate.servedBytes*float64(len(candidates))/totalServedBytes, exponent)
-		} else {
+		if experiment("OLDFAIR", 0) > 0 {
 			candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
+		} else {
+			candidate.cost += maxDetour * computeBusyness(candidate.servedBytes*float64(len(candidates))/totalServedBytes)
 		}
-		candidate.cost += experiment("FAIRADD", 0) * candidate.servedBytes / (candidate.servedBytes + totalServedBytes/float64(len(candidates)))
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {
 			best, ok = candidate, true
 		}
 	}
 	return best, ok
+}
+
+// computeBusyness rises steeply from 0 to 1 as a holder's served bytes pass the mean of its file's holders.
+func computeBusyness(ratioToMean float64) float64 {
+	power := ratioToMean * ratioToMean * ratioToMean * ratioToMean
+	return power / (1 + power)
 }
 
 func (f *stripeFetch) estimateHolder(now time.Time, index int) estimate {
