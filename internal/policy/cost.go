@@ -5,7 +5,7 @@ const (
 	copyDiscount = 0.02
 	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
 	// an outage concentrates its unreachable time in the worst hour.
-	zoneOutageProbability    = 0.001
+	zoneOutageProbability    = 0.005
 	networkOutageProbability = 0.05
 	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
 	minCost = 1e-20
