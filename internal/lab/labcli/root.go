@@ -33,6 +33,7 @@ func NewRootCommand() *cobra.Command {
 		newThroughputCommand(),
 		newTraceCommand(),
 		newUsageCommand(),
+		newValidateCommand(),
 	)
 	return root
 }

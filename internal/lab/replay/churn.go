@@ -159,7 +159,7 @@ func (d *churnDriver) stopPeer(ctx context.Context, index int, event peerEvent, 
 		}
 		d.recordEvent(event, scheduled)
 		// One more interval passes, so that the timeout and not the kill's FIN reveals the departure.
-		if detected := time.Now().Add(d.options.getDetectionTime() + d.options.Settings.GetHeartbeatInterval()); detected.Before(killDeadline) {
+		if detected := time.Now().Add(d.options.GetDetectionTime() + d.options.Settings.GetHeartbeatInterval()); detected.Before(killDeadline) {
 			killDeadline = detected
 		}
 		_ = sleepUntil(ctx, killDeadline) // Cancellation only brings the kill forward.
@@ -236,7 +236,7 @@ func (d *churnDriver) buildReport() Report {
 	defer d.mutex.Unlock()
 	report := Report{
 		PeerCount: len(d.plan.peers), IsResampled: d.plan.isResampled, Hours: (d.plan.end - d.plan.start).Hours(),
-		TimeScale: d.options.TimeScale, DetectionTraceMinutes: d.options.getDetectionTime().Minutes() * d.options.TimeScale,
+		TimeScale: d.options.TimeScale, DetectionTraceMinutes: d.options.GetDetectionTime().Minutes() * d.options.TimeScale,
 		EventCounts: d.counts,
 	}
 	report.describePeers(d.plan)

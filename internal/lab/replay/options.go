@@ -126,7 +126,8 @@ func (o *Options) ConvertToRealDuration(traceDuration time.Duration) time.Durati
 	return time.Duration(float64(traceDuration) / o.TimeScale)
 }
 
-func (o *Options) getDetectionTime() time.Duration {
+// GetDetectionTime returns the real time for which a silent departure goes unnoticed.
+func (o *Options) GetDetectionTime() time.Duration {
 	return missedHeartbeatCount * o.Settings.GetHeartbeatInterval()
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	ShardCount int
 	// BytesPerPeer times the number of members is the archive's final size.
 	BytesPerPeer, VolumeBytes int64
+	// PreloadedVolumeCount, unless 0, replaces BytesPerPeer: that many volumes are uploaded at once, and none later.
+	PreloadedVolumeCount int
 	// ReadBytesPerSecond is the read load that passes the gateways' caches, per member, at the archive's final size.
 	ReadBytesPerSecond int64
 	// DetectionDelay is the time from a departure until the policy observes it.

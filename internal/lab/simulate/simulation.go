@@ -112,6 +112,9 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	}
 	s.fillEnd = s.start + max(min(maxFillDuration, (s.end-s.start)/4).Truncate(time.Hour), time.Hour)
 	volumeCount := math.Ceil(float64(s.memberCount) * float64(options.BytesPerPeer) / float64(options.VolumeBytes))
+	if options.PreloadedVolumeCount > 0 {
+		volumeCount, s.fillEnd = float64(options.PreloadedVolumeCount), s.start
+	}
 	if volumeCount > maxVolumeCount {
 		return nil, fmt.Errorf("%d members of %d bytes need %.0f volumes; expected at most %d", s.memberCount, options.BytesPerPeer, volumeCount, maxVolumeCount)
 	}
@@ -223,6 +226,9 @@ func (s *simulation) detectDepartures(now time.Duration) {
 
 // countDueVolumes returns the number of volumes that clients have tried to upload by now.
 func (s *simulation) countDueVolumes() int {
+	if s.fillEnd == s.start {
+		return s.finalVolumeCount
+	}
 	share := fillShare * min(float64(s.now-s.start)/float64(s.fillEnd-s.start), 1)
 	share += (1 - fillShare) * max(float64(s.now-s.fillEnd), 0) / float64(s.end-s.fillEnd)
 	return int(math.Round(share * float64(s.finalVolumeCount)))
