@@ -473,7 +473,7 @@ func (x *ObjectRecord) GetFileSize() int64 {
 	return 0
 }
 
-// ObjectHeader is a content header or user metadata, with a name in the canonical form of net/http.
+// ObjectHeader is a content header or user metadata, with its name as a response has it.
 type ObjectHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
