@@ -53,6 +53,7 @@ func (n *mockNode) Call(ctx context.Context, request link.Request) (link.Respons
 type mockPeer struct {
 	mockNode
 	id                              uint64
+	spec                            *wire.PeerSpec
 	isOffline, refusesCorruptRanges atomic.Bool
 	// ignoresAppends confirms appends without storing them.
 	ignoresAppends                    atomic.Bool
@@ -184,6 +185,7 @@ type mockCluster struct {
 	leaseExpiry    time.Time
 	generation     uint64
 	reports        []*wire.CopyReport
+	latePeerIDs    []uint64
 	getGroup       func(peerID uint64) int32
 }
 
@@ -236,7 +238,7 @@ func (c *mockCluster) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 	if c.peers[peerID-1].isOffline.Load() {
 		return presence.Offline, nil
 	}
-	return presence.Online, nil
+	return presence.Online, &wire.PeerPresence{Spec: c.peers[peerID-1].spec}
 }
 
 func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
@@ -317,6 +319,7 @@ func (c *mockCluster) deleteFile(ctx context.Context, request *wire.DeleteFileRe
 func (c *mockCluster) beginUpload(_ context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.latePeerIDs = request.LatePeerIds
 	id := crypt.FileID(request.FileId)
 	record, exists := c.records[id]
 	if !exists {

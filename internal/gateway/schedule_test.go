@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestHoldersShareAFileInProportionToTheirUplinks(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		for index, uplink := range []int64{2_000_000, 1_000_000, 50_000} {
+			c.peers[index].uplink.Store(uplink)
+			c.peers[index].spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
+		}
+		startedAt := time.Now()
+		expectRead(t, g, c.addFile(1, 4*crypt.ChunkSize, 1, 2, 3), nil)
+		if elapsed := time.Since(startedAt); elapsed > 135*time.Millisecond || c.peers[1].readCount.Load() == 0 || c.peers[2].readCount.Load() > 0 {
+			t.Errorf("the read took %v and sent %d and %d requests to the slower holders; expected at most 135ms, some and none",
+				elapsed, c.peers[1].readCount.Load(), c.peers[2].readCount.Load())
+		}
+	})
+}
+
+func TestPeerThatHoldsEveryFileServesAnEqualShare(t *testing.T) {
+	const peerCount, readCount = 11, 1100
+	runSimulation(t, peerCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		for _, peer := range c.peers[1:] {
+			peer.latency.Store(int64(5 * time.Millisecond))
+		}
+		for index := range uint64(readCount) {
+			expectRead(t, g, c.addFile(index, 1000, 1, 2+index%(peerCount-1)), nil)
+		}
+		if count := c.peers[0].readCount.Load(); count > readCount/5 {
+			t.Errorf("the nearest peer, which holds half of the copies, served %d of %d reads; expected at most a fifth", count, readCount)
+		}
+	})
+}
+
+func TestUploadsNameALatePeerUntilItAnswers(t *testing.T) {
+	runSimulation(t, 5, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		storeAndExpect := func(seed uint64, expected ...uint64) {
+			expectStore(t, g, c.generateFile(seed, 100), true)
+			time.Sleep(200 * time.Millisecond)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if !slices.Equal(c.latePeerIDs, expected) {
+				t.Errorf("upload %d named %v as late; expected %v", seed, c.latePeerIDs, expected)
+			}
+		}
+		c.peers[4].isPaused.Store(true)
+		storeAndExpect(1)
+		storeAndExpect(2, 5)
+		c.peers[4].isPaused.Store(false)
+		time.Sleep(time.Second)
+		storeAndExpect(3)
+	})
+}
+
+func TestCancelQueueCancelsOnlyTheOldestOperation(t *testing.T) {
+	queue := cancelQueue{limit: 2}
+	var contexts []context.Context
+	var removals []func()
+	for range 3 {
+		ctx, cancel := context.WithCancel(t.Context())
+		remove, _ := queue.addOperation(cancel)
+		contexts, removals = append(contexts, ctx), append(removals, remove)
+	}
+	for index, ctx := range contexts {
+		if (ctx.Err() != nil) != (index == 0) {
+			t.Errorf("operation %d has error %v", index, ctx.Err())
+		}
+		removals[index]()
+	}
+	if count := queue.countOperations(); count != 0 {
+		t.Errorf("%d operations remain; expected 0", count)
+	}
+}

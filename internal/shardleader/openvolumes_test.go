@@ -1,0 +1,40 @@
+package shardleader
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestLateHolderClosesAnOpenVolume(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		fileCount := byte(0)
+		beginUpload := func(latePeerIDs ...uint64) *wire.BeginUploadResponse {
+			fileCount++
+			request := &wire.BeginUploadRequest{FileId: bytes.Repeat([]byte{fileCount}, 32), SealedSize: 100, LatePeerIds: latePeerIDs}
+			response, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+			s.require(err)
+			return response
+		}
+		first := beginUpload()
+		var allPeerIDs, otherPeerIDs []uint64
+		for peerID := range uint64(len(s.peers)) {
+			allPeerIDs = append(allPeerIDs, peerID+1)
+			if !slices.ContainsFunc(first.Targets, func(target *wire.UploadTarget) bool { return target.PeerId == peerID+1 }) {
+				otherPeerIDs = append(otherPeerIDs, peerID+1)
+			}
+		}
+		if beginUpload(otherPeerIDs...).VolumeId != first.VolumeId {
+			s.t.Error("late peers that are not holders closed the volume")
+		}
+		second := beginUpload(allPeerIDs...)
+		if second.VolumeId == first.VolumeId {
+			s.t.Error("late holders did not close the volume")
+		}
+		if beginUpload(allPeerIDs...).VolumeId != second.VolumeId {
+			s.t.Error("a volume was closed although no better holders exist")
+		}
+	})
+}
