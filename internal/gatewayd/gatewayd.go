@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/ballast"
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
@@ -106,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer httpListener.Close()
 
-	defer reserveBallast()()
+	defer ballast.Reserve()()
 	authority := identity.NewAuthority(config.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
