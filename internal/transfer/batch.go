@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -105,6 +106,10 @@ func (b *Batch) recordFailure(path string, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	code := cliutil.GetExitCode(err)
+	if code == cliutil.ExitUsage {
+		// The name of this file is invalid, not the command line.
+		code = cliutil.ExitFailure
+	}
 	b.summary.Failed = append(b.summary.Failed, Problem{path, code.String(), err.Error()})
 	if b.failureCode = cmp.Or(b.failureCode, code); b.failureCode != code {
 		b.failureCode = cliutil.ExitFailure
@@ -174,10 +179,10 @@ func (b *Batch) Run(parent context.Context, tasks []Task) (Summary, error) {
 	slices.SortFunc(summary.Failed, func(first, second Problem) int { return cmp.Compare(first.Path, second.Path) })
 	switch {
 	case summary.RemainingCount > 0 && parent.Err() != nil:
-		return summary, fmt.Errorf("%d files remain; run the command again to continue: %w", summary.RemainingCount, parent.Err())
+		return summary, fmt.Errorf("%s left; run the command again to continue: %w", english.Plural(summary.RemainingCount, "file", ""), parent.Err())
 	case len(summary.Failed) > 0:
-		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%d files failed and %d were not tried; a rerun does only those",
-			len(summary.Failed), summary.RemainingCount))
+		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%s failed, %d not tried; a rerun skips the others",
+			english.Plural(len(summary.Failed), "file", ""), summary.RemainingCount))
 	}
 	return summary, nil
 }
