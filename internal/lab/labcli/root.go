@@ -28,6 +28,7 @@ func NewRootCommand() *cobra.Command {
 		newImportHistoryCommand(),
 		newLoadCommand(),
 		newMergeCommand(),
+		newOutagesCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
 		newThroughputCommand(),

@@ -87,6 +87,11 @@ func addScenarioFlags(flags *pflag.FlagSet, scenario *simulate.Scenario) {
 	flags.StringVar(&scenario.OutageISP, "outage-isp", "", `ISP whose peers lose their connections, or "largest"`)
 	flags.StringVar(&scenario.OutageTimeZone, "outage-time-zone", "", `UTC offset in hours whose peers lose their connections, or "largest"`)
 	flags.Float64SliceVar(&scenario.OutageDays, "outage-days", nil, "days since the trace's start at which an outage begins, such as 20.5,30")
+	addDisruptionFlags(flags, scenario)
+}
+
+// addDisruptionFlags adds the scenario's flags that do not depend on which peers fail.
+func addDisruptionFlags(flags *pflag.FlagSet, scenario *simulate.Scenario) {
 	flags.Float64Var(&scenario.OutageHours, "outage-hours", scenario.OutageHours, "length of each outage")
 	flags.Float64Var(&scenario.StripLabels, "strip-labels", 0, "fraction of peers that declare no ISP and no time zone")
 	flags.Float64Var(&scenario.CorruptLabels, "corrupt-labels", 0, "fraction of peers that declare the labels of a random peer")
