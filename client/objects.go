@@ -81,7 +81,7 @@ func (o PutOptions) setHeaders(request *http.Request) {
 // exactly the hashed bytes. Large content that the archive already has is not sent again.
 func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, size int64, options PutOptions) (object Object, err error) {
 	if options.SHA256 == "" {
-		if options.SHA256, err = ComputeHash(ctx, content, size); err != nil {
+		if options.SHA256, err = c.ComputeUploadHash(ctx, content, size); err != nil {
 			return Object{}, err
 		}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"mime"
 	"path"
 	"strings"
 
@@ -16,7 +17,7 @@ import (
 type copyFunction func(*client.Client, context.Context, client.Object, client.Name, client.CopyOptions) (client.Object, error)
 
 func newCopyCommand() *cobra.Command {
-	return newRenameCommand("cp", "Copy names without moving bytes", "copied", (*client.Client).CopyObject)
+	return newRenameCommand("cp", "Copy names without moving bytes, or give a SHA-256 a name", "copied", (*client.Client).CopyObject)
 }
 
 func newMoveCommand() *cobra.Command {
@@ -25,7 +26,7 @@ func newMoveCommand() *cobra.Command {
 
 func newRenameCommand(commandName, summary, verb string, copyObject copyFunction) *cobra.Command {
 	var isRecursive bool
-	command := newBatchCommand(&cobra.Command{Use: commandName + " BUCKET/KEY BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
+	command := newBatchCommand(&cobra.Command{Use: commandName + " SOURCE BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
 		func(ctx context.Context, run *batchRun) error {
 			return copyNames(ctx, run, isRecursive, verb, copyObject)
 		}, completeName, completeName)
@@ -34,11 +35,14 @@ func newRenameCommand(commandName, summary, verb string, copyObject copyFunction
 }
 
 func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string, copyObject copyFunction) error {
-	source, err := parseName(run.arguments[0])
+	destination, err := parseName(run.arguments[1])
 	if err != nil {
 		return err
 	}
-	destination, err := parseName(run.arguments[1])
+	if isHash(run.arguments[0]) && run.command.Name() == "cp" {
+		return attachName(ctx, run, run.arguments[0], destination)
+	}
+	source, err := parseName(run.arguments[0])
 	if err != nil {
 		return err
 	}
@@ -80,6 +84,20 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		}
 	}
 	return run.runTasks(ctx, tasks, verb, destination.String())
+}
+
+func attachName(ctx context.Context, run *batchRun, hash string, name client.Name) error {
+	if isPrefix(name) {
+		return cliutil.UsageErrorf("the destination is %v; a SHA-256 needs a whole key", name)
+	}
+	if err := run.ensureBucket(ctx, name.Bucket); err != nil {
+		return err
+	}
+	object, err := run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: mime.TypeByExtension(path.Ext(name.Key)), Overwrite: run.options.Overwrite})
+	if err != nil {
+		return transfer.ExplainConflict(err)
+	}
+	return cliutil.PrintResult(run.command, object, "")
 }
 
 func newRemoveCommand() *cobra.Command {

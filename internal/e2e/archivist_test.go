@@ -145,6 +145,26 @@ func TestDirectoryRoundTrip(t *testing.T) {
 	}
 }
 
+func TestPutOfSingleFiles(t *testing.T) {
+	c := startCluster(t, configureSmallCluster)
+	directory := c.writeTree(map[string]string{"note": "text", "huge": ""})
+	hash := strings.TrimSpace(c.runClient(cliutil.ExitSuccess, "put", filepath.Join(directory, "note")))
+	c.runClient(cliutil.ExitSuccess, "cp", hash, "notes/first.txt")
+	c.runClient(cliutil.ExitSuccess, "put", filepath.Join(directory, "note"), "notes/more/")
+	c.runClient(cliutil.ExitSuccess, "put", filepath.Join(directory, "huge"), "notes/empty")
+	c.runClient(cliutil.ExitConflict, "put", filepath.Join(directory, "note"), "notes/empty")
+	c.runClient(cliutil.ExitConflict, "rm", hash)
+
+	// Hashing this sparse file would outlast the timeout, whose exit code differs.
+	c.require(os.Truncate(filepath.Join(directory, "huge"), 1<<40))
+	if output := c.runClient(cliutil.ExitFailure, "put", filepath.Join(directory, "huge"), "notes", "--json", "--timeout", waitTimeout.String()); !strings.Contains(output, "too large") {
+		t.Errorf("put of 1 TiB printed %q; expected a refusal of its size", output)
+	}
+	output := t.TempDir()
+	c.expectSummary(cliutil.ExitSuccess, [4]int{3, 0, 0, 0}, "get", "s3://notes", output)
+	c.expectTree(output, map[string]string{"first.txt": "text", "more/note": "text", "empty": ""})
+}
+
 func TestKeysStayInOutputDirectory(t *testing.T) {
 	c := startCluster(t, configureSmallCluster)
 	c.require(c.client.CreateBucket(t.Context(), "hostile"))

@@ -70,6 +70,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 		}}
 	}
 	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList)}
+	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits)}
 	h.nameRoutes = map[string]*route{
 		"": {
 			allow:  "GET, HEAD, PUT, DELETE",
@@ -111,6 +112,10 @@ func (e nameExchange) parseInteger(parameter string, fallback, maximum int) (int
 		return 0, newRequestError("%s is %.40q; expected 1 to %d", parameter, e.query.Get(parameter), maximum)
 	}
 	return value, nil
+}
+
+func (h *Handler) serveLimits(current nameExchange) (int, error) {
+	return h.writeJSON(current.exchange, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
 }
 
 func (h *Handler) serveBucketList(current nameExchange) (int, error) {

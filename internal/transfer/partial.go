@@ -60,7 +60,8 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 ) error {
 	partialPath, mode := makePartialPath(path, object.File), fs.FileMode(0o666)
 	if existing != nil {
-		mode = existing.Mode().Perm()
+		// The next run must be able to open the partial file of a read-only one.
+		mode = existing.Mode().Perm() | 0o600
 	}
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		partial, receivedBytes, err := openPartial(root, partialPath, mode)
@@ -76,7 +77,10 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 			err = partial.Sync()
 		}
 		if err = cmp.Or(err, partial.Close()); err == nil {
-			// Some filesystems refuse times, which is no reason to discard the content.
+			// Some filesystems refuse permissions or times, which is no reason to discard the content.
+			if existing != nil {
+				_ = root.Chmod(partialPath, existing.Mode().Perm())
+			}
 			_ = root.Chtimes(partialPath, time.Time{}, object.GetModTime())
 			err = commit(partialPath)
 		}

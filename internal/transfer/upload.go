@@ -102,7 +102,7 @@ func (b *Batch) uploadFile(ctx context.Context, file *os.File, name client.Name,
 	if err != nil {
 		return object, false, err
 	}
-	hash, err := client.ComputeHash(ctx, file, info.Size())
+	hash, err := b.archive.ComputeUploadHash(ctx, file, info.Size())
 	if err == nil {
 		err = checkUnmodified(file, info)
 	}
