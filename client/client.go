@@ -155,14 +155,14 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 }
 
 // chooseFirstIndex rotates through the gateways, and skips those that failed recently unless all did.
-func (c *Client) chooseFirstIndex() (index int) {
-	now := time.Since(c.createdAt)
-	for range c.options.Gateways {
-		if index = int(c.nextIndex.Add(1) % uint64(len(c.options.Gateways))); time.Duration(c.avoidUntil[index].Load()) <= now {
-			break
+func (c *Client) chooseFirstIndex() int {
+	now, sequence, gatewayCount := time.Since(c.createdAt), c.nextIndex.Add(1), uint64(len(c.options.Gateways))
+	for offset := range gatewayCount {
+		if index := (sequence + offset) % gatewayCount; time.Duration(c.avoidUntil[index].Load()) <= now {
+			return int(index)
 		}
 	}
-	return index
+	return int(sequence % gatewayCount)
 }
 
 // getJSON decodes the response to a GET of path into result.

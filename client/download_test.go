@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +47,18 @@ func TestOperationsAvoidFailedGateway(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			for range 10_000 {
+				if client.chooseFirstIndex() == 0 {
+					t.Error("a concurrent caller chose the failed gateway")
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
 	if failureCount.Load() != 1 {
 		t.Errorf("the failed gateway received %d requests; expected 1", failureCount.Load())
 	}
