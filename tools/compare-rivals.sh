@@ -12,4 +12,4 @@ make -s build
 taskset -c "$server_cpus" go test -run '^$' -bench Roofline -benchtime 500ms ./internal/lab/throughput |
 	awk '/^Benchmark/ { sub("Benchmark", "", $1); print $1, $5, $6 }'
 exec taskset -c "$client_cpus" bin/holdfast-lab throughput --server-cpus "$server_cpus" \
-	--systems holdfast,holdfast-uncached,holdfast-target-3,seaweedfs,minio "$@"
+	--systems "${SYSTEMS:-holdfast,holdfast-uncached,holdfast-target-3,seaweedfs,minio}" "$@"

@@ -16,6 +16,7 @@ import (
 
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookup)
+	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
 	handleOnLeader(c, mux, wire.CommitUpload, (*shardleader.Leader).CommitUpload)
 	handleOnLeader(c, mux, wire.RenewUpload, (*shardleader.Leader).RenewUpload)

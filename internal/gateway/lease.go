@@ -26,6 +26,7 @@ type shard struct {
 	gateway *Gateway
 	index   uint32
 	reports *reportQueue
+	batcher lookupBatcher
 
 	leaseExpiry atomic.Pointer[time.Time]
 	// cacheVersion increases when the shard's cached locations are all dropped.

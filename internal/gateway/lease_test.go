@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func deleteFile(t *testing.T, g *Gateway, file testFile) {
@@ -66,13 +67,38 @@ func TestDeleteDuringLookupHidesFileFromLaterReads(t *testing.T) {
 }
 
 func TestReadAfterUploadIgnoresOlderLookup(t *testing.T) {
-	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		c.lookupDelay.Store(int64(20 * time.Millisecond))
-		var earlier sync.WaitGroup
-		earlier.Go(func() { expectRead(t, g, c.generateFile(1, 100), ErrNotFound) })
-		synctest.Wait()
-		expectRead(t, g, c.addFile(1, 100, 1), nil)
-		earlier.Wait()
+	// With a lease, the earlier read is in a batch, and its own lookup afterwards finds the file.
+	for name, earlierResult := range map[string]error{"lease": nil, "no_lease": ErrNotFound} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				c.isWatchStopped.Store(name == "no_lease")
+				time.Sleep(2 * mockLease)
+				c.lookupDelay.Store(int64(20 * time.Millisecond))
+				var earlier sync.WaitGroup
+				earlier.Go(func() { expectRead(t, g, c.generateFile(1, 100), earlierResult) })
+				synctest.Wait()
+				expectRead(t, g, c.addFile(1, 100, 1), nil)
+				earlier.Wait()
+			})
+		})
+	}
+}
+
+func TestConcurrentLookupsShareCalls(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const fileCount = 4 * wire.MaxLookupBatchSize
+		c.lookupDelay.Store(int64(time.Millisecond))
+		var reads sync.WaitGroup
+		for index := range fileCount {
+			file := c.addFile(uint64(index+1), 100+index, 1)
+			reads.Go(func() { expectRead(t, g, file, nil) })
+			synctest.Wait()
+		}
+		reads.Wait()
+		// The first lookup leaves alone, and the others fill four batches.
+		if callCount := c.lookupCount.Load(); callCount != 5 {
+			t.Errorf("%d lookups made %d calls; expected 5", fileCount, callCount)
+		}
 	})
 }
 

@@ -89,6 +89,9 @@ func (g *Gateway) resolveFile(ctx context.Context, sha256 [32]byte) (resolution,
 		if file := shard.getCachedLocation(id); file != nil && file.isFromCatalog {
 			return resolution{file: file, isConfirmed: true}, nil
 		}
+		if file := shard.lookUpInBatch(ctx, id); file != nil {
+			return resolution{file: file, isConfirmed: true}, nil
+		}
 	}
 	return shard.lookUpFile(ctx, lookupKey{id, lookupFast})
 }
@@ -152,8 +155,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	}
 	file, err := query.run(key.mode)
 	if err == nil {
-		s.clearTombstone(key.id, file.deleteCount)
-		s.cacheLocation(file)
+		s.recordLocation(file)
 		return resolution{file: file, isConfirmed: true}, nil
 	}
 	if errors.Is(err, ErrNotFound) {
@@ -169,6 +171,12 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	}
 	s.cacheLocation(file)
 	return resolution{file: file}, nil
+}
+
+// recordLocation keeps a current answer of the catalog.
+func (s *shard) recordLocation(file *location) {
+	s.clearTombstone(file.id, file.deleteCount)
+	s.cacheLocation(file)
 }
 
 // catalogQuery is one lookup's requests to a shard's leader and replicas.
@@ -281,7 +289,11 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
 	if answer.err != nil {
 		return nil, answer.err
 	}
-	response := answer.response
+	return q.shard.parseLocation(q.id, answer.response, q.cacheVersion)
+}
+
+// parseLocation takes the shard's cacheVersion from before the request.
+func (s *shard) parseLocation(id crypt.FileID, response *wire.LookupResponse, cacheVersion uint64) (*location, error) {
 	if !response.Found {
 		return nil, ErrNotFound
 	}
@@ -291,8 +303,8 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
 	}
 	holders := slices.Concat(response.PeerIds, response.OtherPeerIds)
 	return &location{
-		id: q.id, shard: q.shard, size: size, volumeID: response.VolumeId, generation: response.File.GetGeneration(),
+		id: id, shard: s, size: size, volumeID: response.VolumeId, generation: response.File.GetGeneration(),
 		holders: holders, recordedCount: len(response.PeerIds),
-		isFromCatalog: true, deleteCount: response.DeleteCount, cacheVersion: q.cacheVersion, createdAt: time.Now(),
+		isFromCatalog: true, deleteCount: response.DeleteCount, cacheVersion: cacheVersion, createdAt: time.Now(),
 	}, nil
 }

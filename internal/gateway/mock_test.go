@@ -212,6 +212,19 @@ func newMockCluster(peerCount int) *mockCluster {
 		}
 		return nil, link.Errorf(link.CodeNotLeader, "not the leader")
 	})
+	for mux, isFollower := range map[*link.Mux]bool{c.leader.mux: false, c.follower.mux: true} {
+		wire.LookupBatch.Handle(mux, func(ctx context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
+			response := &wire.LookupBatchResponse{}
+			for _, id := range request.FileIds {
+				response.Files = append(response.Files, c.readRecord(id, isFollower))
+			}
+			if !isFollower {
+				c.lookupCount.Add(1)
+				sleepFor(ctx, time.Duration(c.lookupDelay.Load()))
+			}
+			return response, nil
+		})
+	}
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
 	wire.DeleteFile.Handle(c.leader.mux, c.deleteFile)
 	wire.BeginUpload.Handle(c.leader.mux, c.beginUpload)

@@ -81,8 +81,13 @@ func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
 	if err := m.visitFiles(ctx, files, m.checkFile); err != nil {
 		return err
 	}
-	readRandomFile := func(c *client, _ int, random *rand.Rand) error {
-		file := &files[load.SampleZipf(random, len(files), options.ZipfExponent)]
+	readRandomFile := func(c *client, workerIndex int, random *rand.Rand) error {
+		index := load.SampleZipf(random, len(files), options.ZipfExponent)
+		if ownedCount := len(files) / options.ConnectionCount; options.ZipfExponent == 0 && ownedCount > 0 {
+			// Each connection has its own files, so that no two concurrent reads can share a fetch.
+			index = workerIndex*ownedCount + index%ownedCount
+		}
+		file := &files[index]
 		return c.checkRead(file.reads[random.IntN(len(file.reads))], file.content)
 	}
 	return m.measureRequests(ctx, readRandomFile)

@@ -72,7 +72,7 @@ func NewDefaultOptions() Options {
 	return Options{
 		Systems: []string{"holdfast", "holdfast-uncached", "holdfast-target-3"}, APIs: []string{apiNative, apiS3},
 		Workloads:       []string{"get-small", "get-large", "put-small"},
-		ConnectionCount: 64, Duration: 5 * time.Second, Warmup: time.Second, SmallFileCount: 10_000, LargeFileCount: 200,
+		ConnectionCount: 64, Duration: 5 * time.Second, Warmup: time.Second, SmallFileCount: 10_000, LargeFileCount: 256,
 		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30,
 	}
 }
