@@ -22,9 +22,11 @@ type holderSet struct {
 	// spread holds the factors of the holders that count toward the required spread.
 	spread []Factors
 
-	slotCosts        slotValues
-	zones, networks  outageTerms
-	outageMultiplier float32
+	// weekendCosts are the slots' costs during the weekend, times the weekend's weight.
+	slotCosts, weekendCosts slotValues
+	weekendCost             float32
+	zones, networks         outageTerms
+	outageMultiplier        float32
 }
 
 // outageTerms holds, for each value of one factor, the product of its holders' outage gains.
@@ -41,8 +43,9 @@ func (s *holderSet) reset(population *Population) {
 	s.zones.reset(zoneOutageProbability * float32(zoneCount-1))
 	s.networks.reset(networkOutageProbability * float32(networkCount-1))
 	for slot := range s.slotCosts {
-		s.slotCosts[slot] = 1
+		s.slotCosts[slot], s.weekendCosts[slot] = 1, population.weekend.weight
 	}
+	s.weekendCost = slotCount * population.weekend.weight
 }
 
 // addHolder adds a holder whose copy still exists with probability survival.
@@ -51,10 +54,12 @@ func (s *holderSet) addHolder(index PeerIndex, profile *placementProfile, surviv
 	if countsTowardSpread {
 		s.spread = append(s.spread, profile.factors)
 	}
-	loss := 1 - survival
+	loss, weekendSurvival := 1-survival, survival*profile.getWeekendPresence()
 	for slot := range s.slotCosts {
 		s.slotCosts[slot] *= loss + survival*profile.weights[slot]
+		s.weekendCosts[slot] *= 1 - weekendSurvival + weekendSurvival*profile.weights[slot]
 	}
+	s.weekendCost = s.weekendCosts.sum()
 	gain := 1 / (loss + survival/profile.outageGain)
 	s.outageMultiplier += s.computeOutageRisk(profile.factors) * (gain - 1)
 	if profile.factors.Zone != unknownZone {
@@ -65,7 +70,15 @@ func (s *holderSet) addHolder(index PeerIndex, profile *placementProfile, surviv
 
 // computeIndependentCost returns the cost of the set with the candidate added, without shared outages.
 func (s *holderSet) computeIndependentCost(candidate *placementProfile) float32 {
-	costs, weights := &s.slotCosts, &candidate.weights
+	cost := computeDotProduct(&s.slotCosts, &candidate.weights)
+	if s.weekendCost == 0 {
+		return cost
+	}
+	presence := candidate.getWeekendPresence()
+	return cost + (1-presence)*s.weekendCost + presence*computeDotProduct(&s.weekendCosts, &candidate.weights)
+}
+
+func computeDotProduct(costs, weights *slotValues) float32 {
 	var sum0, sum1, sum2, sum3 float32
 	for slot := 0; slot <= slotCount-4; slot += 4 {
 		sum0 += costs[slot] * weights[slot]
@@ -86,11 +99,7 @@ func (s *holderSet) computeOutageRisk(factors Factors) float32 {
 }
 
 func (s *holderSet) computeCost() float64 {
-	var sum float32
-	for _, cost := range s.slotCosts {
-		sum += cost
-	}
-	return max(float64(sum*s.outageMultiplier), minCost)
+	return max(float64((s.slotCosts.sum()+s.weekendCost)*s.outageMultiplier), minCost)
 }
 
 // diversity lists the factors in which a candidate must differ from every holder that counts toward the spread.

@@ -53,6 +53,7 @@ type history struct {
 	onlineHours, observedHours, departures slotValues
 	// absentHours and arrivals cover only the first maxRoutineAbsence of each absence.
 	absentHours, arrivals slotValues
+	week                  weekHistory
 
 	recordedUntil time.Duration
 	undecayedTime time.Duration
@@ -84,7 +85,9 @@ func (h *history) decay(length time.Duration) {
 	}
 	factor := float32(math.Exp(-float64(h.undecayedTime) / float64(historyLifetime)))
 	// Values that have decayed to nothing become 0, because arithmetic on subnormal numbers is slow.
-	for _, values := range [...]*slotValues{&h.onlineHours, &h.observedHours, &h.departures, &h.absentHours, &h.arrivals} {
+	for _, values := range [...][]float32{
+		h.onlineHours[:], h.observedHours[:], h.departures[:], h.absentHours[:], h.arrivals[:], h.week.onlineHours[:], h.week.observedHours[:],
+	} {
 		for slot := range values {
 			if values[slot] *= factor; values[slot] < 1e-9 {
 				values[slot] = 0
@@ -124,9 +127,11 @@ func (p *Population) recordHistory(index PeerIndex) {
 		kind := departure
 		if presence == Online {
 			h.onlineHours.addHours(start, p.now)
+			h.week.addInterval(start, p.now, true)
 		} else {
 			kind = arrival
 			h.absentHours.addHours(start, min(p.now, start+maxRoutineAbsence-startAge))
+			h.week.addInterval(start, min(p.now, start+maxWeekendAbsence-startAge), false)
 		}
 		p.calibration.addExposure(&peer.forecast, kind, start, p.now, startAge)
 		if p.Classify(index) != StateExpired {
@@ -170,6 +175,7 @@ func (p *Population) updateForecast(index PeerIndex) {
 		weightSum += profile.weights[slot]
 	}
 	profile.outageGain = slotCount / weightSum
+	profile.weekendPresence = p.weekend.estimatePresence(&h.week)
 
 	p.updateRates(&result.rates[departure], departure, periodicityClass, &h.departures, &h.onlineHours)
 	p.updateRates(&result.rates[arrival], arrival, periodicityClass, &h.arrivals, &h.absentHours)

@@ -15,6 +15,9 @@ const (
 	loadLimit = 5
 	// fullDiskPrice is added times the eighth power of the peer's disk utilization.
 	fullDiskPrice = 0.5
+	// uplinkPrice is added times the square of the days that the peer would need to send its load, up to maxUplinkDays.
+	uplinkPrice   = 0.2
+	maxUplinkDays = 1.5
 	// A band's price is 1 when its peers' mean load is bandLoadTarget times the mean of all peers, and grows by a factor
 	// of exp(bandSteepness) with each further multiple. The first band's target is lower, because its peers are worth a
 	// higher price and must stay below 3 times the mean: 15% of all bytes.
@@ -168,7 +171,9 @@ func (p *pricing) computePrice(profile *placementProfile, load int64) float64 {
 		return overloadPrice * float64(max(ratio, utilization*loadLimit))
 	}
 	squared := utilization * utilization
-	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + fullDiskPrice*(squared*squared)*(squared*squared))
+	uplinkDays := min(float32(load)*p.shardCount/(float32(profile.uplinkUnits)*(uplinkUnit*float32(day/time.Second))), maxUplinkDays)
+	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + uplinkPrice*uplinkDays*uplinkDays +
+		fullDiskPrice*(squared*squared)*(squared*squared))
 }
 
 // hasCapacity reports whether the volume can fit on the peer, given only this shard's load.

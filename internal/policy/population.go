@@ -15,6 +15,7 @@ const (
 	// A peer's fair load is proportional to its capacity within these bounds.
 	minShareCapacity = 50_000_000_000
 	maxShareCapacity = 500_000_000_000
+	uplinkUnit       = 10_000
 	// unlimitedUplink is 1 Gbit/s, the rate assumed for a peer without an uplink limit.
 	unlimitedUplink = 125_000_000
 )
@@ -32,6 +33,7 @@ type Population struct {
 	labels      labelTable
 	departures  departureLog
 	calibration calibration
+	weekend     weekend
 
 	// candidates lists the online peers that accept new data.
 	candidates                                         []PeerIndex
@@ -63,8 +65,12 @@ type placementProfile struct {
 	// outageGain is the factor by which losing this peer raises a set's cost: 1 over the mean of weights.
 	outageGain float32
 	// loadShare is the peer's fair load relative to other peers.
-	loadShare     float32
-	band          uint8
+	loadShare float32
+	band      uint8
+	// weekendPresence scales the probability of being online during the weekend. math.MaxUint8 means 1.
+	weekendPresence uint8
+	// uplinkUnits is the uplink in multiples of uplinkUnit, at least 1.
+	uplinkUnits   uint16
 	factors       Factors
 	capacityBytes int64
 }
@@ -105,6 +111,7 @@ func (p *Population) UpdatePeer(index PeerIndex, spec PeerSpec) {
 	if spec.UplinkBytesPerSecond > 0 {
 		peer.uplink = float64(spec.UplinkBytesPerSecond)
 	}
+	profile.uplinkUnits = uint16(min(math.Ceil(peer.uplink/uplinkUnit), math.MaxUint16))
 	profile.capacityBytes = math.MaxInt64
 	if spec.CapacityBytes > 0 {
 		profile.capacityBytes = spec.CapacityBytes
@@ -173,6 +180,9 @@ func (p *Population) Advance(now time.Duration) {
 	if elapsed := now.Truncate(calibrationInterval) - previous.Truncate(calibrationInterval); elapsed > 0 {
 		p.calibration.updateFactors(elapsed)
 		p.assignBands()
+		if now/periodDuration != previous/periodDuration {
+			p.learnWeekend()
+		}
 	}
 	if now/day != previous/day {
 		p.learnGroups()

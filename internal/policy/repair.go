@@ -30,7 +30,7 @@ const (
 	repairUplinkShare = 0.5
 	maxSourceBacklog  = time.Minute
 	// The cluster runs one transfer per onlinePeersPerTransfer online peers, and each shard at least minShardTransfers.
-	onlinePeersPerTransfer = 4
+	onlinePeersPerTransfer = 1
 	minShardTransfers      = 16
 )
 
