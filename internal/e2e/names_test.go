@@ -25,6 +25,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/names"
@@ -281,4 +283,26 @@ func TestNamesListingPagesThroughManyKeys(t *testing.T) {
 		slices.Sort(durations)
 		t.Logf("delimiter %q: %d pages; first %v, last %v, median %v, slowest %v", delimiter, len(durations), first, last, durations[len(durations)/2], slices.Max(durations))
 	}
+}
+
+func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
+	c := startS3Cluster(t, nil)
+	store := names.New(names.Config{Cluster: c.Client()})
+	defer store.Close()
+	c.putObject("key", "text/plain", []byte("first"))
+	var visitedHashes []string
+	c.require(store.Visit(t.Context(), names.Name{Bucket: *s3Bucket, Key: "key"}, func(object *names.Object) error {
+		if visitedHashes = append(visitedHashes, fmt.Sprintf("%x", object.Sha256)); len(visitedHashes) > 1 {
+			return c.checkRead(testFile{content: []byte("second"), hash: visitedHashes[1]})
+		}
+		c.putObject("key", "text/plain", []byte("second"))
+		c.waitUntil(func() error {
+			if err := c.checkRead(testFile{content: []byte("first"), hash: visitedHashes[0]}); !errors.Is(err, client.ErrNotFound) {
+				return fmt.Errorf("reading the overwritten file gives %v; expected it to be deleted", err)
+			}
+			return nil
+		})
+		return gateway.ErrNotFound
+	}))
+	expectS3Value(t, "visit count", len(visitedHashes), 2)
 }

@@ -13,7 +13,7 @@ import (
 // A shard has at most readBatchConcurrency read calls in flight, and the reads that arrive meanwhile share the next
 // call. A read never joins a call that was sent before it began, so it stays linearizable.
 const (
-	readBatchConcurrency = 2
+	readBatchConcurrency = 8
 	// maxReadBatchSize keeps a response of the largest records below the link's message limit.
 	maxReadBatchSize = 128
 )
