@@ -94,17 +94,17 @@ const (
 	mediaRangeAlignment = 1 << 20
 )
 
-// LimitMediaRange returns the length to send of a selected range. It shortens a browser's "bytes=N-" for a video or
+// selectResponseRange is selectRange, except that it shortens a browser's "bytes=N-" for a video or
 // audio element, since no body starts before all of it is verified. RFC 9110, section 15.3.7, allows that, and media
 // players request the rest. Download tools take the response for the whole remainder, so their ranges stay complete.
-func LimitMediaRange(header http.Header, rangeHeader string, status int, offset, length int64) int64 {
-	if status != http.StatusPartialContent || !strings.HasSuffix(rangeHeader, "-") || length <= maxMediaRangeBytes {
-		return length
+func selectResponseRange(header http.Header, rangeHeader string, size int64) (selected byteRange, status int) {
+	selected, status = selectRange(rangeHeader, size)
+	if status == http.StatusPartialContent && strings.HasSuffix(rangeHeader, "-") && selected.length > maxMediaRangeBytes {
+		if destination := header.Get("Sec-Fetch-Dest"); destination == "video" || destination == "audio" {
+			selected.length = maxMediaRangeBytes - selected.offset%mediaRangeAlignment
+		}
 	}
-	if destination := header.Get("Sec-Fetch-Dest"); destination != "video" && destination != "audio" {
-		return length
-	}
-	return maxMediaRangeBytes - offset%mediaRangeAlignment
+	return selected, status
 }
 
 // parseRange clamps one range to the file. The length of an unsatisfiable range is not positive.

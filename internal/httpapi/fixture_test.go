@@ -131,9 +131,14 @@ type testServer struct {
 }
 
 func startServer(t *testing.T, config Config) testServer {
-	server := httptest.NewUnstartedServer(nil)
-	server.Config = NewServer(newTestHandler(config))
+	server := newUnstartedServer(t, config)
 	server.Start()
+	return server
+}
+
+func newUnstartedServer(t *testing.T, config Config) testServer {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener = NewServer(newTestHandler(config)), NewListener(server.Listener)
 	t.Cleanup(server.Close)
 	return testServer{server, t}
 }

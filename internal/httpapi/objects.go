@@ -37,7 +37,7 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 		header.Set("Etag", entityTag)
 		return h.writeHeader(current.exchange, http.StatusNotModified), nil
 	}
-	selected, status := selectRange(getEffectiveRange(request, entityTag), object.Size)
+	selected, status := selectResponseRange(request.Header, getEffectiveRange(request, entityTag), object.Size)
 	if status == http.StatusRequestedRangeNotSatisfiable {
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
 		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the object has %d bytes", request.Header.Get("Range"), object.Size)

@@ -40,8 +40,7 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 		h.setFileHeaders(header, entityTag, size)
 		return h.writeHeader(current, http.StatusOK), nil
 	}
-	selected, status := selectRange(rangeHeader, size)
-	selected.length = LimitMediaRange(request.Header, rangeHeader, status, selected.offset, selected.length)
+	selected, status := selectResponseRange(request.Header, rangeHeader, size)
 	switch status {
 	case http.StatusRequestedRangeNotSatisfiable:
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))

@@ -48,5 +48,11 @@ func SelectRange(header string, size int64) (offset, length int64, status int) {
 	return selected.offset, selected.length, status
 }
 
+// SelectResponseRange is SelectRange for a response to a request with header. It shortens a media player's range.
+func SelectResponseRange(header http.Header, rangeHeader string, size int64) (offset, length int64, status int) {
+	selected, status := selectResponseRange(header, rangeHeader, size)
+	return selected.offset, selected.length, status
+}
+
 // ContainsEntityTag reports whether the lines of an If-Match or If-None-Match header match entityTag.
 var ContainsEntityTag = containsEntityTag

@@ -95,8 +95,7 @@ func (e *exchange) selectBytes(object *names.Object) (selected selection, err er
 	if validator := header.Get("If-Range"); validator != "" && validator != quoteEntityTag(object.EntityTag) {
 		rangeHeader = ""
 	}
-	selected.offset, selected.length, selected.status = httpapi.SelectRange(rangeHeader, object.Size)
-	selected.length = httpapi.LimitMediaRange(header, rangeHeader, selected.status, selected.offset, selected.length)
+	selected.offset, selected.length, selected.status = httpapi.SelectResponseRange(header, rangeHeader, object.Size)
 	if selected.status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
 		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)

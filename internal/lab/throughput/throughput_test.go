@@ -1,0 +1,55 @@
+package throughput
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"sync"
+	"testing"
+	"time"
+)
+
+// measureMock runs a workload against a server that passes each body through alter.
+func measureMock(t *testing.T, workloadName string, alter func([]byte) []byte) (Result, error) {
+	var files sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			content, _ := io.ReadAll(request.Body)
+			files.Store(fmt.Sprintf("%x", sha256.Sum256(content)), content)
+		} else if content, ok := files.Load(path.Base(request.URL.Path)); ok {
+			_, _ = writer.Write(alter(content.([]byte)))
+		}
+	}))
+	defer server.Close()
+	options := &Options{ConnectionCount: 2, SmallFileCount: 8, Duration: time.Second}
+	m := measurement{system: &system{options: options}, endpoint: newHoldfastEndpoint([]string{server.URL}, "token"), content: newContentSource()}
+	err := m.measureWorkload(t.Context(), workloads[workloadName])
+	return m.Result, err
+}
+
+func TestEveryBodyIsChecked(t *testing.T) {
+	if result, err := measureMock(t, "get-small", func(content []byte) []byte { return content }); err != nil || result.RequestsPerSecond == 0 {
+		t.Errorf("a correct server gave %+v, %v", result, err)
+	}
+	flipLastByte := func(content []byte) []byte {
+		last := len(content) - 1
+		return append(content[:last:last], content[last]^1)
+	}
+	for _, test := range []struct {
+		workload string
+		alter    func([]byte) []byte
+	}{
+		{"get-small", flipLastByte},
+		{"get-small", func(content []byte) []byte { return content[:len(content)-1] }},
+		{"get-small", func(content []byte) []byte { return append(content[:len(content):len(content)], 0) }},
+		{"put-small", flipLastByte},
+	} {
+		if _, err := measureMock(t, test.workload, test.alter); !errors.Is(err, errWrongBody) {
+			t.Errorf("%s with an altered body returned %v", test.workload, err)
+		}
+	}
+}
