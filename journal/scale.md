@@ -1,0 +1,63 @@
+# Running the archive's full size
+
+## Problem
+
+Everything had run with at most 1,000 peers on one machine. The archive has 30,000 peers and 200 million files.
+[The results](../docs/scale.md) are current; this page has the decisions and what went wrong.
+
+## How to scale files down
+
+Three million files of 1.5 MB in 8 copies are 36 TB, and the peer machines had 240 GiB. Files have a mean of 4 KiB (1/366),
+and each keeps the deadline of the file that it stands for.
+
+| Rehearsal: 3,000 peers, 300,000 files, uplinks at 1/366 too | Online | Miss rate |
+| --- | --- | --- |
+| 4,000 reads/s through a day | 1,400 to 2,100 | 13.7% |
+| 2,000 reads/s for 15 s | 2,987 | 0 of 29,930 |
+
+The first row is the archive's demand per peer. It had three causes, which were not separated:
+
+- A 4 KiB file is one chunk, so it cannot be striped as a 1.5 MB file is.
+- With volumes scaled by the same factor (733 KB), a peer had 4.5 volumes over 8 shards. The load price has a slack of about one
+  volume in each shard, so it hardly acted: the stable 5% of peers held 40% of the bytes. With 64 KiB volumes, 43 for each
+  peer, they held 17.6%, as the simulator predicts for the same count. Volume count matters more than files per volume.
+- The peer machines, 1,000 peers on 4 cores at 480 times real time, had no idle CPU.
+
+The full-size runs therefore use 64 KiB volumes, 8 cores for 1,000 peers and 288 times real time.
+
+## Limits found
+
+### The maintenance loop starved itself
+
+During the first preload (19,000 uploads/s), `/v1/status` began to time out, and owed copies stopped arriving. A CPU profile of the six
+coordinators had 16.7 s of 18 s of wall time in `startVolumeTasks`. It visited every volume with work at each 50 ms tick. Once a
+visit took longer than a tick, `select` chose the ticker as often as a task's result, so about one task ended for each visit.
+
+| Change | Status | Owed copies delivered |
+| --- | --- | --- |
+| None | Times out | Not measurable |
+| A pass gets 10 ms of each tick and resumes; no job is prepared at the task limit | Answers | 11 MB/s |
+| Also one completion for every two online peers, instead of 64 a shard | Answers | 85 MB/s at first, 56 MB/s over the next 150 s |
+
+An event-driven queue for each kind of work would visit nothing twice. It was not needed: a pass over the backlog takes under a second.
+
+### One slow machine cost every upload five copies
+
+The backlog itself came from the gateways. An acknowledged upload holds one of 4,096 background slots until its slowest holder
+answers. One overloaded machine with 3% of the peers filled them, and new uploads then cancelled their writes to healthy peers:
+the preload ended with 6.56 copies per file. At 11,000 uploads/s, no machine was overloaded, and nothing was owed.
+
+## Wrong guesses
+
+- Presence, history import and inventories were expected to be the first limits. Importing a week of 30,000 peers took 1.1 s, and
+  15,000 peers returned in 12 s without a missed read.
+- A peer's share of reads was first estimated from its process's written bytes, which include heartbeats. The gateways' own
+  counts replaced that.
+- `catalog measure` commits records without bytes to real peers. The audits notice: within two minutes they had distrusted
+  nearly every peer, and commits were refused. Commit rates are measured before that.
+
+## Filling the catalog
+
+Committing 200 million records through Raft at the measured 24,600/s would take 2.3 hours. `catalog fill` computes the records in key
+order and writes them through a restore's import path in about three minutes. The cost is realism: the tables start fully
+compacted, so a lookup reads one level.
