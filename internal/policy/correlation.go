@@ -63,8 +63,9 @@ type peerDepartures struct {
 	// times holds the latest departures, newest first. Unused elements are 0.
 	times [departureSampleCount]time.Duration
 	// isAbsent is set from an observed departure until the peer is next online.
-	isAbsent    bool
-	isHabitual  bool
+	isAbsent bool
+	// isExplained is set if a habit or a known outage accounts for the latest departure.
+	isExplained bool
 	firstOnline time.Duration
 }
 
@@ -100,7 +101,7 @@ func (p *Population) recordPresence(index PeerIndex, presence Presence) {
 	switch {
 	case presence == Offline && previous == Online:
 		peer.isAbsent = true
-		peer.isHabitual = p.now-peer.firstOnline < habitLearningDuration || slices.ContainsFunc(peer.times[:], func(earlier time.Duration) bool {
+		peer.isExplained = p.now-peer.firstOnline < habitLearningDuration || slices.ContainsFunc(peer.times[:], func(earlier time.Duration) bool {
 			age := p.now - earlier
 			return earlier > 0 && age > day/2 && age < habitDayCount*day+day/2 && (age-age.Round(day)).Abs() <= habitTolerance
 		})
@@ -109,7 +110,7 @@ func (p *Population) recordPresence(index PeerIndex, presence Presence) {
 	case presence == Online:
 		if start := peer.times[0]; peer.isAbsent && previous == Offline {
 			log.absences = append(log.absences, absence{
-				start: start, end: p.now, peer: index, isCandidate: !peer.isHabitual && p.now-start >= minOutageDuration,
+				start: start, end: p.now, peer: index, isCandidate: !peer.isExplained && p.now-start >= minOutageDuration,
 			})
 		}
 		if !p.peers[index].hasBeenOnline {
@@ -185,7 +186,8 @@ func (log *departureLog) isSignificant(key box) bool {
 	return log.boxCounts[key] >= minCohortSize+backgroundFactor*background
 }
 
-// extractOutage returns the outage whose absences dominate the box, and removes them and the box from the candidates.
+// extractOutage returns the outage whose absences dominate the box. It removes the box and all absences with the same
+// start from the candidates, so that peers which return late do not become a second outage.
 func (log *departureLog) extractOutage(key box) outage {
 	isInBox := func(a *absence) bool {
 		boxes := a.listBoxes()
@@ -199,11 +201,16 @@ func (log *departureLog) extractOutage(key box) outage {
 	}
 	result := outage{start: estimateRange(starts), end: estimateRange(ends)}
 	for index := range log.absences {
-		if a := &log.absences[index]; a.isCandidate && (isInBox(a) || result.start.contains(a.start) && result.end.contains(a.end)) {
+		if a := &log.absences[index]; a.isCandidate && (isInBox(a) || result.start.contains(a.start)) {
 			a.isCandidate = false
 			for _, other := range a.listBoxes() {
 				log.boxCounts[other] = max(log.boxCounts[other]-1, 0)
 			}
+		}
+	}
+	for index := range log.peers {
+		if peer := &log.peers[index]; result.start.contains(peer.times[0]) {
+			peer.isExplained = true
 		}
 	}
 	return result

@@ -190,3 +190,18 @@ func TestUnobservedTimeIsNoOutage(t *testing.T) {
 	}
 	checkNetwork(t, population, 0, 1)
 }
+
+func TestStagedReturnIsOneOutage(t *testing.T) {
+	population := newObservedPopulation(60, getUnlabelledSpec)
+	for index := range PeerIndex(24) {
+		population.Observe(index, Offline, population.now)
+	}
+	for index := range PeerIndex(24) {
+		if index%12 == 0 {
+			advanceInSteps(population, time.Hour)
+		}
+		population.Observe(index, Online, population.now)
+	}
+	advanceInSteps(population, time.Hour)
+	checkNetwork(t, population, 0, 24)
+}
