@@ -1,0 +1,204 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+var mediaFileBytes = flag.Int("media-file-bytes", 48<<20, "size of the file in TestSeekFetchesOnlyItsChunks")
+
+// collectServedBytes returns the bytes that each peer has served for reads, through all gateways.
+func (c *testCluster) collectServedBytes() (byPeer map[uint64]int64, total int64) {
+	c.t.Helper()
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.require(err)
+	pool := link.NewPool(identity.NewAuthority(clusterFile.Key).NewClientTLS())
+	defer pool.Close()
+	byPeer = map[uint64]int64{}
+	for _, address := range c.Client().GetDirectory().GatewayAddresses {
+		reads, err := wire.GetPeerReads.Call(c.t.Context(), pool.Get(address), &wire.Empty{})
+		c.require(err)
+		for index, byteCount := range reads.ReadBytes {
+			if byteCount > 0 {
+				byPeer[reads.PeerIds[index]] += byteCount
+				total += byteCount
+			}
+		}
+	}
+	return byPeer, total
+}
+
+func (c *testCluster) checkReadThrough(gateway *client.Client, file testFile) error {
+	var body bytes.Buffer
+	if _, err := gateway.Get(c.t.Context(), file.hash, &body); err != nil {
+		return err
+	}
+	if !bytes.Equal(body.Bytes(), file.content) {
+		return fmt.Errorf("file %s has wrong bytes", file.hash)
+	}
+	return nil
+}
+
+func (c *testCluster) connectEachGateway() (gateways []*client.Client) {
+	for _, url := range c.Manifest().Gateways {
+		gateways = append(gateways, c.connect(url))
+		c.t.Cleanup(gateways[len(gateways)-1].Close)
+	}
+	return gateways
+}
+
+func withThreeCachingGateways(isPartitioned bool) func(*localcluster.Options) {
+	return func(options *localcluster.Options) {
+		options.GatewayCount, options.GatewayCacheBytes = 3, 64<<20
+		options.EditNode = func(node *localcluster.Node) {
+			if node.Role == localcluster.RoleGateway && isPartitioned {
+				node.Command = append(node.Command, "--partition-cache")
+			}
+		}
+	}
+}
+
+func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
+	const readerCount = 300
+	for name, expectedCopies := range map[string]float64{"per_gateway": 3, "partitioned": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withThreeCachingGateways(name == "partitioned"))
+			file, gateways := c.upload(makeContent(400_000)), c.connectEachGateway()
+			c.waitForHolders(file, "online", 8)
+			var readers errgroup.Group
+			for index := range readerCount {
+				readers.Go(func() error { return c.checkReadThrough(gateways[index%len(gateways)], file) })
+			}
+			c.require(readers.Wait())
+			_, servedBytes := c.collectServedBytes()
+			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.content))))
+			t.Logf("%d reads through 3 gateways fetched the file %.2f times", readerCount, fetchedCopies)
+			// Hedges on a loaded machine add fetches.
+			if fetchedCopies < expectedCopies || fetchedCopies > 3*expectedCopies {
+				t.Errorf("the file was fetched %.2f times; expected about %v", fetchedCopies, expectedCopies)
+			}
+		})
+	}
+}
+
+func TestPartitionedCacheSurvivesOwnerAndHonoursDeletes(t *testing.T) {
+	c := startCluster(t, withThreeCachingGateways(true))
+	gateways := c.connectEachGateway()
+	var files []testFile
+	for index := range 12 {
+		files = append(files, c.upload(makeContent(index*150_000)))
+		c.require(c.checkReadThrough(gateways[0], files[index]))
+	}
+	for _, file := range files[:3] {
+		c.require(gateways[1].Delete(t.Context(), file.hash))
+		for _, gateway := range gateways {
+			if err := c.checkReadThrough(gateway, file); !errors.Is(err, client.ErrNotFound) {
+				t.Errorf("the read of a deleted file returned %v", err)
+			}
+		}
+	}
+	c.forNodes(c.PauseNode, "gateway-2")
+	for _, file := range files[3:] {
+		c.require(c.checkReadThrough(gateways[0], file))
+	}
+}
+
+func TestLargeReadStripesAcrossHolders(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		for _, peer := range options.Peers {
+			peer.Spec.UplinkBytesPerSecond = 20_000_000 / 8
+		}
+	})
+	file := c.upload(makeContent(16 << 20))
+	c.waitForHolders(file, "online", 8)
+	startedAt := time.Now()
+	c.require(c.checkRead(file))
+	elapsed := time.Since(startedAt)
+	byPeer, total := c.collectServedBytes()
+	largestShare := float64(slices.Max(slices.Collect(maps.Values(byPeer)))) / float64(total)
+	t.Logf("read 16 MiB in %v from %d holders with 20 Mbit/s each; the largest share is %.2f", elapsed, len(byPeer), largestShare)
+	if len(byPeer) < 6 || largestShare > 0.4 {
+		t.Errorf("bytes by holder are %v; expected at least 6 holders, none above 40%%", byPeer)
+	}
+}
+
+// makeWaveFile returns noise as 16-bit stereo PCM, which every browser plays, with its duration in seconds.
+func makeWaveFile(size int) (content []byte, seconds int) {
+	const headerSize, sampleRate, bytesPerSecond = 44, 48000, 4 * 48000
+	content = makeContent(size)
+	header := []byte("RIFF....WAVEfmt ")
+	for _, field := range []uint32{16, 2<<16 | 1, sampleRate, bytesPerSecond, 16<<16 | 4} {
+		header = binary.LittleEndian.AppendUint32(header, field)
+	}
+	binary.LittleEndian.PutUint32(header[4:], uint32(size-8))
+	copy(content, binary.LittleEndian.AppendUint32(append(header, "data"...), uint32(size-headerSize)))
+	return content, size / bytesPerSecond
+}
+
+func TestSeekFetchesOnlyItsChunks(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.PublicRead, options.Settings.Target = true, 3 })
+	content, seconds := makeWaveFile(*mediaFileBytes)
+	file := c.upload(content)
+
+	const length = 100_000
+	offset, startedAt := int64(len(content)/2+12345), time.Now()
+	var body bytes.Buffer
+	_, err := c.client.GetRange(t.Context(), file.hash, offset, length, &body)
+	c.require(err)
+	elapsed := time.Since(startedAt)
+	_, rangeBytes := c.collectServedBytes()
+	t.Logf("a %d-byte range of a %d-byte file fetched %d bytes in %v", length, len(content), rangeBytes, elapsed)
+	// The range covers at most three chunks, and each may be hedged.
+	if !bytes.Equal(body.Bytes(), content[offset:][:length]) || rangeBytes > 6*crypt.SealedChunkSize {
+		t.Fatalf("the range has wrong bytes or fetched %d", rangeBytes)
+	}
+
+	t.Run("browser", func(t *testing.T) {
+		browser, cancel := context.WithTimeout(startBrowser(t), 4*waitTimeout)
+		defer cancel()
+		// The player seeks to 90% of the file, and plays for longer than one shortened range lasts.
+		const page = `<video muted preload="metadata" src="%s/v1/files/%s"
+			onloadedmetadata="this.currentTime = %d; this.playbackRate = 16; this.play()"
+			ontimeupdate="if (this.currentTime > %d) { this.pause(); document.title = 'played' }"></video>`
+		site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "text/html")
+			fmt.Fprintf(writer, page, c.Manifest().Gateways[0], file.hash, seconds*9/10, seconds*9/10+15)
+		}))
+		defer site.Close()
+		startedAt := time.Now()
+		c.require(chromedp.Do(browser, chromedp.Navigate(site.URL)))
+		c.waitUntil(func() error {
+			state, err := chromedp.Run(browser, chromedp.Evaluate[string]("document.title + ' ' + document.querySelector('video').error?.message"))
+			if !strings.HasPrefix(state, "played") {
+				return errors.Join(err, fmt.Errorf("the player's state is %q", state))
+			}
+			return nil
+		})
+		_, total := c.collectServedBytes()
+		t.Logf("loading, a seek and 15 s of playback fetched %d bytes in %v", total-rangeBytes, time.Since(startedAt))
+		if total > int64(len(content))/2 {
+			t.Errorf("the player fetched %d of %d bytes", total, len(content))
+		}
+	})
+}
