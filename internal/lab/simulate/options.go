@@ -46,6 +46,8 @@ type Options struct {
 	ReadBytesPerSecond int64
 	// DetectionDelay is the time from a departure until the policy observes it.
 	DetectionDelay time.Duration
+	// InstantDetectionShare is the fraction of departures that close their connections, and so are observed at once.
+	InstantDetectionShare float64
 	// Step is the time between planning rounds. It must divide an hour.
 	Step time.Duration
 	// RepairDelay is the time for which a volume is below floor before the policy sees it.

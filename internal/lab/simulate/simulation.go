@@ -197,7 +197,11 @@ func (s *simulation) applyEvents() {
 		p, current := &s.peers[event.Peer], change{time: event.Time, peer: policy.PeerIndex(event.Peer), isOnline: event.Online, isWiped: event.Wiped}
 		p.isOnline, s.trueChanges = event.Online, append(s.trueChanges, current)
 		if !event.Online {
-			s.undetected = append(s.undetected, current)
+			if share := s.options.InstantDetectionShare; share > 0 && s.random.Float64() < share {
+				s.observeDeparture(current, event.Time)
+			} else {
+				s.undetected = append(s.undetected, current)
+			}
 			continue
 		}
 		p.onlineSince, p.onlineUntil = event.Time, s.trace.Peers[event.Peer].Sessions[p.nextSession].End
@@ -218,10 +222,14 @@ func (s *simulation) detectDepartures(now time.Duration) {
 	for ; len(s.undetected) > 0 && s.undetected[0].time+s.options.DetectionDelay <= now; s.undetected = s.undetected[1:] {
 		departure := s.undetected[0]
 		if p := &s.peers[departure.peer]; !p.isOnline && p.onlineUntil == departure.time {
-			s.population.Observe(departure.peer, policy.Offline, departure.time+s.options.DetectionDelay)
-			p.isSeenOnline, s.seenChanges = false, append(s.seenChanges, departure)
+			s.observeDeparture(departure, departure.time+s.options.DetectionDelay)
 		}
 	}
+}
+
+func (s *simulation) observeDeparture(departure change, now time.Duration) {
+	s.population.Observe(departure.peer, policy.Offline, now)
+	s.peers[departure.peer].isSeenOnline, s.seenChanges = false, append(s.seenChanges, departure)
 }
 
 // countDueVolumes returns the number of volumes that clients have tried to upload by now.

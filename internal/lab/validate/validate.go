@@ -147,13 +147,14 @@ func selectPeers(source *trace.Trace, options *replay.Options) (*trace.Trace, er
 }
 
 // convertOptions returns the simulation that corresponds to a replay. Its volumes are larger by the time scale, so that
-// a transfer takes the same trace time. Half of a replay's departures are detected at once, so it takes the mean delay.
+// a transfer takes the same trace time. Half of a replay's departures are silent.
 func convertOptions(options *replay.Options, volumeCount int, seed uint64) simulate.Options {
 	result := simulate.NewDefaultOptions()
 	result.Settings, result.Seed, result.WarmupDays = roster.ConvertSettings(options.Settings), seed, options.WarmupDays
 	result.ShardCount, result.ReadBytesPerSecond, result.PreloadedVolumeCount = int(options.Settings.ShardCount), 0, volumeCount
 	result.VolumeBytes = int64(FileBytes * FilesPerVolume * options.TimeScale / options.UplinkScale)
-	result.DetectionDelay = time.Duration(float64(options.GetDetectionTime()) * options.TimeScale / 2)
+	result.DetectionDelay = time.Duration(float64(options.GetDetectionTime()) * options.TimeScale)
+	result.InstantDetectionShare = 0.5
 	return result
 }
 
