@@ -36,18 +36,20 @@ const (
 	bulkBytes = 64 << 10
 	// estimateLifetime is the age at which a measurement counts half, so that a once-slow peer is tried again.
 	estimateLifetime = 30 * time.Second
-	// servedLifetime is the time constant over which the bytes that a peer served are remembered.
-	servedLifetime = 30 * time.Minute
+	// servedLifetime is the time constant over which the bytes that a peer served are remembered. It spans the daily
+	// cycle, so that peers which served all night are spared while the others are online.
+	servedLifetime = 24 * time.Hour
 	// requestCostBytes is added to the bytes that a peer served for each request, which costs it a disk seek.
 	requestCostBytes = 64 << 10
 	// maxReportedQueueBytes and minUplinkBytesPerSecond bound what a peer's own statements add to its timeouts.
 	maxReportedQueueBytes   = 64 << 20
 	minUplinkBytesPerSecond = 1 << 10
 
-	// baseCostSeconds makes holders whose expected times differ by noise equal, so that load decides between them.
+	// baseCostSeconds and costJitter make holders whose expected times differ by noise equal.
 	baseCostSeconds = 0.005
-	forwardedCost   = 1.3
 	costJitter      = 0.25
+	// forwardedCostSeconds prices the work of the second gateway, when the peer has no link to this one.
+	forwardedCostSeconds = 0.02
 
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
@@ -198,7 +200,7 @@ func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
 	result.transferTime, result.duration = convertSeconds(transferSeconds), convertSeconds(seconds)
 	result.cost = (baseCostSeconds + seconds) * ageCost * (1 + costJitter*rand.Float64())
 	if !peers.IsLocal(p.id) {
-		result.cost *= forwardedCost
+		result.cost += forwardedCostSeconds
 	}
 	switch {
 	case state == presence.Offline:
