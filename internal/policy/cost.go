@@ -2,10 +2,10 @@ package policy
 
 const (
 	// A slot's cost is E[copyDiscount^reachable].
-	copyDiscount = 0.02
+	copyDiscount = 0.01
 	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
 	// an outage concentrates its unreachable time in the worst hour.
-	zoneOutageProbability    = 0.005
+	zoneOutageProbability    = 0.004
 	networkOutageProbability = 0.05
 	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
 	minCost = 1e-20

@@ -13,7 +13,7 @@ const (
 	historyLifetime = 42 * day
 	decayInterval   = 6 * time.Hour
 	// An absence beyond maxRoutineAbsence is a holiday or a fault, and says little about the peer's routine.
-	maxRoutineAbsence = day
+	maxRoutineAbsence = 18 * time.Hour
 	// newcomerHours is the observed time below which a forecast is not a reason to postpone a repair.
 	newcomerHours = 24
 	// veteranHours is the observed time above which tenure no longer affects a forecast.
@@ -21,7 +21,7 @@ const (
 
 	// A newcomer is treated as if priorHours had been observed at priorAvailability. That weight halves by the time
 	// that it has been observed for newcomerHours.
-	priorHours        = 24
+	priorHours        = 12
 	priorAvailability = 0.25
 	// Every history starts with one session and one absence of priorSessionHours.
 	priorSessionHours = 4

@@ -13,7 +13,10 @@ const (
 	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
 	swapPassCount = 2
 	// gapWeight is the score, as a multiple of a typical set's cost, of a destination's departure before a holder returns.
-	gapWeight = 3
+	gapWeight = 6
+	// Prices are relative to a typical set's cost, or to negligibleCost if that is higher. Where sets are safe anyway,
+	// load is therefore spread instead of being concentrated for no measurable gain.
+	negligibleCost = 1e-5
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )
@@ -62,7 +65,7 @@ func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 	for range swapPassCount {
 		for position, incumbent := range holders {
 			p.loadNewHolders(holders, position)
-			s := search{pricing: prices, required: p.set.findMissingDiversity(population), costScale: 1 / p.typicalCost}
+			s := search{pricing: prices, required: p.set.findMissingDiversity(population), costScale: 1 / max(p.typicalCost, negligibleCost)}
 			s.best, s.bestScore = incumbent, math.Inf(1)
 			p.scoreCandidate(&s, incumbent)
 			p.sampleCandidates(&s, sampleCount)
@@ -143,7 +146,7 @@ func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search
 	if p.selectionCount == 0 {
 		referenceCost = p.set.computeCost()
 	}
-	return search{pricing: p.newPricing(volumeBytes), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
+	return search{pricing: p.newPricing(volumeBytes), costScale: 1 / max(referenceCost, negligibleCost), best: noPeer, bestScore: math.Inf(1)}
 }
 
 // findDiverseCandidate searches for a peer that adds everything in missing, then one part of it, then for any peer.

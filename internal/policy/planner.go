@@ -9,25 +9,23 @@ import (
 const (
 	// A peer's price, as a fraction of a typical set's cost, is basePrice at its fair load and grows by a factor of
 	// exp(priceSteepness) with each further multiple of it.
-	basePrice      = 0.004
+	basePrice      = 0.002
 	priceSteepness = 2
 	// loadLimit is the multiple of its fair load at which a peer is selected only if no other peer is eligible.
 	loadLimit = 5
 	// fullDiskPrice is added times the eighth power of the peer's disk utilization.
-	fullDiskPrice = 0.5
+	fullDiskPrice = 0.2
 	// uplinkPrice is added times the square of the days that the peer would need to send its load, up to maxUplinkDays.
 	uplinkPrice   = 0.2
 	maxUplinkDays = 1.5
 	// A band's price is 1 when its peers' mean load is bandLoadTarget times the mean of all peers, and grows by a factor
 	// of exp(bandSteepness) with each further multiple. The first band's target is lower, because its peers are worth a
 	// higher price and must stay below 3 times the mean: 15% of all bytes.
-	bandLoadTarget       = 2.6
-	stableBandLoadTarget = 2.5
-	bandSteepness        = 6
+	bandLoadTarget       = 2.65
+	stableBandLoadTarget = 2.58
+	bandSteepness        = 10
 	// A band is overloaded from bandLoadLimit times the mean.
 	bandLoadLimit = 2.9
-	// Band prices are computed as if bandSlackVolumes more volumes were stored, so that the first few do not move them.
-	bandSlackVolumes = 100
 	// priceResolution is the number of price table entries per multiple of the fair load.
 	priceResolution = 128
 	// overloadPrice exceeds the score of every peer that is under loadLimit.
@@ -142,7 +140,7 @@ func (p *Planner) newPricing(volumeBytes int64) pricing {
 		slack:       min(float32(volumeBytes), meanLoad) + 1,
 		shardCount:  float32(p.shardCount),
 	}
-	totalLoad := float64(volumeBytes)*bandSlackVolumes + 1
+	totalLoad := 1.0
 	for _, load := range p.bandLoads {
 		totalLoad += float64(load)
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	// repairPrice is the number of unreachable hours that one repair is worth. It grows by a factor of slotPriceGrowth
 	// with each occupied slot, because a volume at the copy limit cannot be repaired at all.
-	repairPrice     = 0.0015
-	slotPriceGrowth = 1.5
+	repairPrice     = 0.0013
+	slotPriceGrowth = 1.3
 	maxPricedSpares = 3
 	// minSurvivingCopies is the expected number of existing copies below which a volume is repaired at once.
 	minSurvivingCopies = 3

@@ -12,8 +12,8 @@ const (
 	reactionHours = 2.0 / 60
 	// These are the rates per hour at which all reachable holders depart together: for an unknown reason, and further
 	// if they share a zone or a network. Like the outage weights of placement, they favor the worst hour.
-	baseOutageRate    = 0.00002
-	zoneOutageRate    = 0.0002
+	baseOutageRate    = 0.00001
+	zoneOutageRate    = 0.0001
 	networkOutageRate = 0.005
 )
 
