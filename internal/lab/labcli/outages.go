@@ -11,7 +11,7 @@ import (
 
 func newOutagesCommand() *cobra.Command {
 	options := outages.Options{Simulation: simulate.NewDefaultOptions()}
-	var traceDirectory string
+	var traceDirectory, plotPath string
 	command := &cobra.Command{
 		Use:   "outages --trace DIR",
 		Short: "Simulate the loss of each time zone and of the largest ISPs",
@@ -26,6 +26,7 @@ reports the unreachable files, the recovery time and the lost files. Baselines r
 	flags.IntVar(&options.ISPCount, "isps", 3, "number of the largest ISPs that fail, one at a time")
 	flags.Float64SliceVar(&scenario.OutageDays, "outage-days", []float64{21, 25.25, 29.5, 33.75}, "days since the trace's start at which an outage begins")
 	flags.Float64Var(&options.ObservedDay, "observed-day", 0, "day of an earlier outage of the same peers, from which the policy can learn")
+	flags.StringVar(&plotPath, "plot", "", "PNG file that receives the first outage of the largest time zone and of the largest ISP")
 	addDisruptionFlags(flags, scenario)
 	addSimulateFlags(flags, &options.Simulation)
 	cobra.CheckErr(command.MarkFlagRequired("trace"))
@@ -39,7 +40,10 @@ reports the unreachable files, the recovery time and the lost files. Baselines r
 		if err != nil {
 			return err
 		}
-		return printReport(command, report)
+		if err := printReport(command, report); err != nil || plotPath == "" {
+			return err
+		}
+		return report.SavePlot(plotPath)
 	}
 	return command
 }
