@@ -162,11 +162,12 @@ func TestPlanRepairsObeysBudgets(t *testing.T) {
 	if planner.FinishTransfer(transfers[0]); len(planner.PlanRepairs(volumes)) != 1 {
 		t.Error("finishing one transfer did not admit exactly one more")
 	}
+	volumes = slices.Repeat(volumes, 3)
 	for index := range volumes {
-		volumes[index].Holders = []PeerIndex{PeerIndex(2 + index)}
+		volumes[index].Holders = []PeerIndex{PeerIndex(2 + index%38)}
 	}
-	if count := len(transfers) + len(planner.PlanRepairs(volumes)); count != minShardTransfers {
-		t.Errorf("%d transfers run; expected %d", count, minShardTransfers)
+	if count := len(transfers) + len(planner.PlanRepairs(volumes)); count != 40/onlinePeersPerTransfer {
+		t.Errorf("%d transfers run; expected %d", count, 40/onlinePeersPerTransfer)
 	}
 }
 
