@@ -201,11 +201,12 @@ func (c *testCluster) waitForHolders(file testFile, state string, count int) (na
 func (c *testCluster) listDiskCopies(file testFile) (names []string) {
 	c.t.Helper()
 	for _, name := range c.listNodes(localcluster.RolePeer) {
-		copies, err := peer.Inspect(c.getDataDirectory(name))
 		// A wiped peer has no directory until it has started.
-		if !errors.Is(err, fs.ErrNotExist) {
-			c.require(err)
+		if _, err := os.Stat(c.getDataDirectory(name)); errors.Is(err, fs.ErrNotExist) {
+			continue
 		}
+		copies, err := peer.Inspect(c.getDataDirectory(name))
+		c.require(err)
 		for _, status := range copies {
 			if fmt.Sprint(status.FileID) == file.fileID && status.Intact {
 				names = append(names, name)

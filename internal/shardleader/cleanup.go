@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -21,72 +21,90 @@ const (
 	discardTimeout = 2 * time.Second
 )
 
-// findCleanup returns the task that a volume's holders need next, or nil.
-func (m *maintenance) findCleanup(state *volumeState) func(context.Context) error {
-	volume := state.volume
-	isTransferring := state.work != nil && state.work.transfer.isRunning()
-	hasTooManyHolders := len(volume.Holders)-volume.CountSlots() > maxExpiredHolders
-	var orders, decisions []cleanupStep
-	var rejoining []uint32
-	for index := range volume.Holders {
-		holder := &volume.Holders[index]
-		var step func(context.Context, *catalog.Volume, *catalog.Holder) error
-		switch peer := m.peers[holder.PeerID]; {
-		case holder.State == catalog.HolderStaged:
-			if !isTransferring {
-				step = m.fenceTransfer
-			}
-		case !peer.IsOnline():
-			if hasTooManyHolders && holder.State == catalog.HolderExpired {
-				step, hasTooManyHolders = m.forgetHolder, false
-			}
-		case holder.Dropping:
-			step = m.finishDrop
-		case holder.State == catalog.HolderExpired && peer.isInventoried && !isTransferring && !isEmptyHolder(state, holder):
-			if rejoining = append(rejoining, holder.Placement); !holder.Unremoved.IsEmpty() {
-				step = m.removeDeadFiles
-			}
-		case !holder.Unremoved.IsEmpty():
-			step = m.removeDeadFiles
-		case !peer.isInventoried || isTransferring:
-		case isEmptyHolder(state, holder):
-			decisions = append(decisions, cleanupStep{m.dropEmptyHolder, holder})
-		}
-		if step != nil {
-			orders = append(orders, cleanupStep{step, holder})
-		}
-	}
-	if len(orders)+len(decisions)+len(rejoining) == 0 {
-		return nil
-	}
-	return func(ctx context.Context) error {
-		return errors.Join(m.runCleanup(ctx, volume, orders, decisions), m.rejoinHolders(ctx, volume.ID, rejoining))
-	}
-}
-
 // cleanupStep is what one holder needs.
 type cleanupStep struct {
 	run    func(context.Context, *catalog.Volume, *catalog.Holder) error
 	holder *catalog.Holder
 }
 
-// runCleanup runs the orders concurrently, and then the decisions until the volume changes. A decision is valid for
-// one version of the volume, so of concurrent ones all but one would verify files and then be rejected.
-func (l *Leader) runCleanup(ctx context.Context, volume *catalog.Volume, orders, decisions []cleanupStep) error {
-	var group errgroup.Group
-	for _, step := range orders {
-		group.Go(func() error { return step.run(ctx, volume, step.holder) })
+// cleanupPlan is what a volume's holders need next.
+type cleanupPlan struct {
+	// orders carry out what the catalog has already decided.
+	orders []cleanupStep
+	// emptyHolders may be dropped, and the rejoining placements need a slot or a drop.
+	emptyHolders []*catalog.Holder
+	rejoining    []uint32
+}
+
+func (p cleanupPlan) hasDecisions() bool { return len(p.emptyHolders)+len(p.rejoining) > 0 }
+func (p cleanupPlan) isEmpty() bool      { return len(p.orders) == 0 && !p.hasDecisions() }
+
+func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
+	volume := state.volume
+	isTransferring := state.work != nil && state.work.transfer.isRunning()
+	hasTooManyHolders := len(volume.Holders)-volume.CountSlots() > maxExpiredHolders
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		peer := m.peers[holder.PeerID]
+		switch {
+		case holder.State == catalog.HolderStaged:
+			if !isTransferring {
+				plan.orders = append(plan.orders, cleanupStep{m.fenceTransfer, holder})
+			}
+		case !peer.IsOnline():
+			if hasTooManyHolders && holder.State == catalog.HolderExpired {
+				plan.orders, hasTooManyHolders = append(plan.orders, cleanupStep{m.forgetHolder, holder}), false
+			}
+		case holder.Dropping:
+			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
+		case !holder.Unremoved.IsEmpty():
+			plan.orders = append(plan.orders, cleanupStep{m.removeDeadFiles, holder})
+		}
+		switch {
+		case !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring:
+		case isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty():
+			plan.emptyHolders = append(plan.emptyHolders, holder)
+		case holder.State == catalog.HolderExpired:
+			plan.rejoining = append(plan.rejoining, holder.Placement)
+		}
 	}
-	err := group.Wait()
-	for _, index := range rand.Perm(len(decisions)) {
+	return plan
+}
+
+// startCleanup starts a plan's tasks. Each holder's orders have their own slot, so that neither a failing holder nor a
+// long verification delays the others' removals.
+func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan cleanupPlan) {
+	volume, work := state.volume, state.work
+	maps.DeleteFunc(work.orders, func(placement uint32, slot *taskSlot) bool {
+		return !slot.isRunning() && !slices.ContainsFunc(plan.orders, func(step cleanupStep) bool { return step.holder.Placement == placement })
+	})
+	for _, step := range plan.orders {
+		if work.orders == nil {
+			work.orders = map[uint32]*taskSlot{}
+		}
+		if work.orders[step.holder.Placement] == nil {
+			work.orders[step.holder.Placement] = &taskSlot{}
+		}
+		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
+	}
+	if plan.hasDecisions() {
+		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
+			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.rejoinHolders(ctx, volume.ID, plan.rejoining))
+		}, nil)
+	}
+}
+
+// dropOneEmptyHolder stops when the volume changes, because a drop is valid for one version of it.
+func (l *Leader) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume, holders []*catalog.Holder) (err error) {
+	for _, index := range rand.Perm(len(holders)) {
 		if l.Shard.GetVolume(volume.ID) != volume {
 			break
 		}
-		decisionErr := decisions[index].run(ctx, volume, decisions[index].holder)
-		if decisionErr == nil {
+		dropErr := l.dropEmptyHolder(ctx, volume, holders[index])
+		if dropErr == nil {
 			return nil
 		}
-		err = errors.Join(err, decisionErr)
+		err = errors.Join(err, dropErr)
 	}
 	return err
 }

@@ -64,6 +64,9 @@ func (m *maintenance) markVolumesDirty(peer *peerState) {
 		if volume.work != nil {
 			// The change may be what a failed cleanup was waiting for.
 			volume.work.cleanup.retryTime = time.Time{}
+			for _, slot := range volume.work.orders {
+				slot.retryTime = time.Time{}
+			}
 		}
 	}
 }

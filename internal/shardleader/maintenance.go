@@ -35,7 +35,8 @@ const (
 type taskKind int
 
 const (
-	taskCleanup taskKind = iota
+	taskOrder taskKind = iota
+	taskCleanup
 	taskCompletion
 	// The planner's budgets limit repair before this package's limit does.
 	taskRepair
@@ -50,10 +51,10 @@ const (
 
 var (
 	taskLimits = [taskKindCount]int{
-		taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskFollowUpAudit: 16, taskAbort: 1,
+		taskOrder: 512, taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskFollowUpAudit: 16, taskAbort: 1,
 		taskRelease: 16, taskReleasePoll: 64,
 	}
-	taskNames = [taskKindCount]string{"cleanup", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
+	taskNames = [taskKindCount]string{"order", "cleanup", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
 )
 
 // taskSlot lets one task run at a time, and delays the next one after failures.
@@ -79,6 +80,8 @@ type volumeState struct {
 // volumeWork is the state of a volume that has, or may need, a task.
 type volumeWork struct {
 	cleanup, transfer taskSlot
+	// orders is keyed by placement number.
+	orders map[uint32]*taskSlot
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
 	belowFloor      seqset.Set
 	belowFloorSince time.Duration
@@ -303,7 +306,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		belowFloor = lacking.Intersect(online.listAtLeast(1))
 	}
 	if state.work == nil {
-		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.findCleanup(state) == nil {
+		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() {
 			return
 		}
 		state.work = &volumeWork{}
@@ -349,11 +352,9 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			return
 		}
 		state := m.unscanned[0]
-		work, isIdle := state.work, true
-		if cleanup := m.findCleanup(state); cleanup != nil {
-			isIdle = false
-			m.startTask(ctx, taskCleanup, &work.cleanup, cleanup, nil)
-		}
+		work, cleanup := state.work, m.planCleanup(state)
+		isIdle := cleanup.isEmpty()
+		m.startCleanup(ctx, state, cleanup)
 		if owed := m.listOwed(state.volume); !owed.IsEmpty() {
 			isIdle = false
 			m.startCompletion(ctx, state, owed)
@@ -362,7 +363,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
 		}
-		if isIdle && !work.cleanup.isRunning() && !work.transfer.isRunning() {
+		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.transfer.isRunning() {
 			state.work = nil
 			delete(m.working, state)
 		}

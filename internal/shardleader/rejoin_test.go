@@ -56,3 +56,18 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 		s.requireAccurateCatalog(files...)
 	})
 }
+
+func TestFailingHolderDoesNotDelayOthersRemovals(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		files := s.uploadFiles(3, smallFileSize)
+		failing := s.listDiskCopies(files[0])[0]
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, failing)
+		s.require(s.deleteFile(files[0]))
+		time.Sleep(40 * time.Second)
+		s.require(s.deleteFile(files[1]))
+		time.Sleep(time.Second)
+		if copies := s.listDiskCopies(files[1]); !slices.Equal(copies, []uint64{failing}) {
+			s.t.Fatalf("a deleted file is on %v; expected only the failing peer %d", copies, failing)
+		}
+	})
+}
