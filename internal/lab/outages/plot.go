@@ -8,7 +8,7 @@ import (
 )
 
 // marginHours are plotted before and after an outage.
-const marginHours = 4
+const marginHours = 2
 
 // SavePlot draws the first outage of the largest time zone and of the largest ISP, and the repair during the first of them.
 func (r *Report) SavePlot(path string) error {
