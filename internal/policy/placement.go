@@ -16,7 +16,7 @@ const (
 	gapWeight = 6
 	// Prices are relative to a typical set's cost, or to negligibleCost if that is higher. Where sets are safe anyway,
 	// load is therefore spread instead of being concentrated for no measurable gain.
-	negligibleCost = 1e-5
+	negligibleCost = 1e-6
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )
