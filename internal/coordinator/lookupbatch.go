@@ -18,7 +18,7 @@ func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRe
 	response := &wire.LookupBatchResponse{Files: make([]*wire.LookupResponse, len(request.FileIds))}
 	for index, fileID := range request.FileIds {
 		var err error
-		if response.Files[index], err = readLocation(group, fileID); err != nil {
+		if response.Files[index], err = c.readLocation(group, fileID); err != nil {
 			return nil, err
 		}
 	}

@@ -91,18 +91,21 @@ func (c *coordinator) lookup(ctx context.Context, request *wire.LookupRequest) (
 		return nil, c.makeRedirect(request.Shard)
 	}
 	if !request.Linearizable {
-		if response, err := readLocation(group, request.FileId); err == nil && response.Found {
+		if response, err := c.readLocation(group, request.FileId); err == nil && response.Found {
 			return response, nil
 		}
 	}
 	if err := group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return readLocation(group, request.FileId)
+	return c.readLocation(group, request.FileId)
 }
 
-func readLocation(group *consensus.Group, fileID []byte) (*wire.LookupResponse, error) {
+func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire.LookupResponse, error) {
 	shard := group.StateMachine().(*catalog.Shard)
+	c.mutex.RLock()
+	current := c.roster
+	c.mutex.RUnlock()
 	// The count is read first, so that the record is at least as new.
 	response := &wire.LookupResponse{DeleteCount: shard.GetMeta().GetDeleteCount()}
 	return response, group.View(func(reader pebble.Reader) error {
@@ -120,6 +123,9 @@ func readLocation(group *consensus.Group, fileID []byte) (*wire.LookupResponse, 
 		response.PeerIds = make([]uint64, 0, len(volume.Holders))
 		for index := range volume.Holders {
 			if holder := &volume.Holders[index]; holder.HasFile(file.Generation) && !volume.Pending.Contains(file.Generation) {
+				if current != nil && current.IsStable(holder.PeerID) {
+					response.StableHolders |= 1 << len(response.PeerIds)
+				}
 				response.PeerIds = append(response.PeerIds, holder.PeerID)
 			} else {
 				response.OtherPeerIds = append(response.OtherPeerIds, holder.PeerID)

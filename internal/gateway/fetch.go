@@ -24,8 +24,7 @@ const (
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
 
-	// A fetch accepts this much extra expected time to use a holder that has served less. Peers that are always online
-	// hold the most copies, so this moves reads to the others while those are online.
+	// A fetch accepts this much extra expected time to avoid one of the most stable peers; see journal/main-job.md.
 	detourSeconds        = 0.04
 	detourSecondsPerByte = 0.1e-6
 )
@@ -194,24 +193,18 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 		totalServedBytes += candidate.servedBytes
 		candidates = append(candidates, candidate)
 	}
-	maxDetour := experiment("DETOUR", detourSeconds) + detourSecondsPerByte*float64(f.chunks.getSealedLength(f.file.size))
+	maxDetour := experiment("DETOUR", detourSeconds) + experiment("DETOURBYTE", detourSecondsPerByte)*float64(f.chunks.getSealedLength(f.file.size))
 	for _, candidate := range candidates {
-		if experiment("OLDFAIR", 0) > 0 {
-			candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
-		} else {
-			candidate.cost += maxDetour * computeBusyness(candidate.servedBytes*float64(len(candidates))/totalServedBytes)
+		// A holder that has served more than the others costs up to twice as much.
+		candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
+		if f.file.stableHolders&(1<<candidate.holderIndex) != 0 && experiment("OLDFAIR", 0) == 0 {
+			candidate.cost += maxDetour
 		}
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {
 			best, ok = candidate, true
 		}
 	}
 	return best, ok
-}
-
-// computeBusyness rises steeply from 0 to 1 as a holder's served bytes pass the mean of its file's holders.
-func computeBusyness(ratioToMean float64) float64 {
-	power := ratioToMean * ratioToMean * ratioToMean * ratioToMean
-	return power / (1 + power)
 }
 
 func (f *stripeFetch) estimateHolder(now time.Time, index int) estimate {

@@ -38,6 +38,8 @@ type location struct {
 	// The first recordedCount holders are on record as having the file.
 	holders       []uint64
 	recordedCount int
+	// stableHolders has a bit for each holder that reads avoid while others can serve.
+	stableHolders uint64
 
 	// isFromCatalog is false for a location that peers reported.
 	isFromCatalog             bool
@@ -304,7 +306,7 @@ func (s *shard) parseLocation(id crypt.FileID, response *wire.LookupResponse, ca
 	holders := slices.Concat(response.PeerIds, response.OtherPeerIds)
 	return &location{
 		id: id, shard: s, size: size, volumeID: response.VolumeId, generation: response.File.GetGeneration(),
-		holders: holders, recordedCount: len(response.PeerIds),
+		holders: holders, recordedCount: len(response.PeerIds), stableHolders: response.StableHolders,
 		isFromCatalog: true, deleteCount: response.DeleteCount, cacheVersion: cacheVersion, createdAt: time.Now(),
 	}, nil
 }

@@ -185,6 +185,7 @@ type mockCluster struct {
 	leaseExpiry    time.Time
 	generation     uint64
 	reports        []*wire.CopyReport
+	stableHolders  uint64
 	latePeerIDs    []uint64
 	getGroup       func(peerID uint64) int32
 }
@@ -282,7 +283,7 @@ func (c *mockCluster) readRecord(id []byte, isFollower bool) *wire.LookupRespons
 	}
 	return &wire.LookupResponse{
 		Found: record.isCommitted, VolumeId: mockVolumeID, File: record.entry,
-		PeerIds: record.peerIDs, OtherPeerIds: record.otherPeerIDs, DeleteCount: uint64(deleteCount),
+		PeerIds: record.peerIDs, OtherPeerIds: record.otherPeerIDs, DeleteCount: uint64(deleteCount), StableHolders: c.stableHolders,
 	}
 }
 

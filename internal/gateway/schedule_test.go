@@ -25,17 +25,16 @@ func TestHoldersShareAFileInProportionToTheirUplinks(t *testing.T) {
 	})
 }
 
-func TestPeerThatHoldsEveryFileServesAnEqualShare(t *testing.T) {
-	const peerCount, readCount = 11, 1100
-	runSimulation(t, peerCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		for _, peer := range c.peers[1:] {
-			peer.latency.Store(int64(5 * time.Millisecond))
+func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.stableHolders = 0b01
+		c.peers[1].spec = &wire.PeerSpec{UplinkBytesPerSecond: 200_000}
+		for seed := range uint64(20) {
+			expectRead(t, g, c.addFile(seed, 500, 1, 2), nil)
 		}
-		for index := range uint64(readCount) {
-			expectRead(t, g, c.addFile(index, 1000, 1, 2+index%(peerCount-1)), nil)
-		}
-		if count := c.peers[0].readCount.Load(); count > readCount/5 {
-			t.Errorf("the nearest peer, which holds half of the copies, served %d of %d reads; expected at most a fifth", count, readCount)
+		expectRead(t, g, c.addFile(20, 60_000, 1, 2), nil)
+		if stableCount, otherCount := c.peers[0].readCount.Load(), c.peers[1].readCount.Load(); stableCount != 1 || otherCount != 20 {
+			t.Errorf("the stable holder served %d reads and the other %d; expected the large one and the 20 small ones", stableCount, otherCount)
 		}
 	})
 }

@@ -39,8 +39,6 @@ const (
 	// servedLifetime is the time constant over which the bytes that a peer served are remembered. It spans the daily
 	// cycle, so that peers which served all night are spared while the others are online.
 	servedLifetime = 24 * time.Hour
-	// requestCostBytes is added to the bytes that a peer served for each request, which costs it a disk seek.
-	requestCostBytes = 64 << 10
 	// maxReportedQueueBytes and minUplinkBytesPerSecond bound what a peer's own statements add to its timeouts.
 	maxReportedQueueBytes   = 64 << 20
 	minUplinkBytesPerSecond = 1 << 10
@@ -235,7 +233,7 @@ func (p *peerState) recordDuration(now time.Time, predicted *estimate, elapsed t
 	freshness := 1 / (1 + max(age, 0)/estimateLifetime.Seconds())
 	p.latencySeconds *= freshness
 	p.secondsPerByte *= freshness
-	p.servedBytes, p.measuredAt = p.decayServedBytes(age)+float64(length)+experiment("REQUESTBYTES", requestCostBytes), now
+	p.servedBytes, p.measuredAt = p.decayServedBytes(age)+float64(length), now
 	if answer != nil {
 		p.reportedQueueBytes = min(max(answer.QueuedBytes, 0), maxReportedQueueBytes)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -85,6 +86,9 @@ type Roster struct {
 	subscribers []*Changes
 	// distrustCounts is the number of shard leaders that distrust each peer.
 	distrustCounts map[uint64]int
+	// stablePeers is replaced, never modified. rankedAt is the policy time of that.
+	stablePeers atomic.Pointer[map[uint64]bool]
+	rankedAt    time.Duration
 }
 
 // Load builds a roster from the root group's records. getClock returns the directory's current clock.
@@ -113,6 +117,7 @@ func Load(reader pebble.Reader, root catalog.RootState, getClock func() *wire.Cl
 	r.clock = newClock(getClock, r.table.Now)
 	r.advance(r.clock.getTime())
 	r.refreshAll()
+	r.rankStablePeers()
 	return r, nil
 }
 
@@ -153,6 +158,9 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 					r.publish(peer)
 				}
 			}
+		}
+		if r.table.Now-r.rankedAt >= stableRankingInterval {
+			r.rankStablePeers()
 		}
 		r.mutex.Unlock()
 	}

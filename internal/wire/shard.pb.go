@@ -149,7 +149,9 @@ type LookupResponse struct {
 	// The volume's other holders, which may have the file all the same.
 	OtherPeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=other_peer_ids,json=otherPeerIds,proto3" json:"other_peer_ids,omitempty"`
 	// The answer reflects at least this many of the shard's deletes.
-	DeleteCount   uint64 `protobuf:"varint,6,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
+	DeleteCount uint64 `protobuf:"varint,6,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
+	// Bit n is set if peer_ids[n] is one of the most stable peers, which reads avoid while others can serve.
+	StableHolders uint64 `protobuf:"varint,7,opt,name=stable_holders,json=stableHolders,proto3" json:"stable_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *LookupResponse) GetOtherPeerIds() []uint64 {
 func (x *LookupResponse) GetDeleteCount() uint64 {
 	if x != nil {
 		return x.DeleteCount
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetStableHolders() uint64 {
+	if x != nil {
+		return x.StableHolders
 	}
 	return 0
 }
@@ -1410,14 +1419,15 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xd5\x01\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xfc\x01\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
 	"\x04file\x18\x03 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x19\n" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12$\n" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
-	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\"\xb0\x01\n" +
+	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
+	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\"\xb0\x01\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
