@@ -23,6 +23,7 @@ func NewRootCommand() *cobra.Command {
 		newBenchmarkCommand(),
 		newCatalogCommand(),
 		newCheckCommand(),
+		newCompareCommand(),
 		newDemoCommand(),
 		newGroupsCommand(),
 		newImportHistoryCommand(),

@@ -66,8 +66,14 @@ arguments give equal results. Policies other than holdfast run without the copy 
 }
 
 func addSimulateFlags(flags *pflag.FlagSet, options *simulate.Options) {
+	flags.StringVar(&options.Settings.Name, "policy", options.Settings.Name, strings.Join(simulate.ListPolicies(), ", "))
+	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "time below floor before the policy may repair a volume")
+	addModelFlags(flags, options)
+}
+
+// addModelFlags adds the flags that apply to every policy.
+func addModelFlags(flags *pflag.FlagSet, options *simulate.Options) {
 	settings := &options.Settings
-	flags.StringVar(&settings.Name, "policy", settings.Name, strings.Join(simulate.ListPolicies(), ", "))
 	flags.IntVar(&settings.Target, "target", settings.Target, "copies written by an upload")
 	flags.IntVar(&settings.Spare, "spare", settings.Spare, "copies that repair may add beyond the target")
 	flags.IntVar(&settings.Floor, "floor", settings.Floor, "reachable copies below which repair may start")
@@ -80,7 +86,6 @@ func addSimulateFlags(flags *pflag.FlagSet, options *simulate.Options) {
 	flags.Var((*cliutil.ByteRate)(&options.ReadBytesPerSecond), "read-rate-per-peer", "read load that passes the caches, per member")
 	flags.DurationVar(&options.DetectionDelay, "detection-delay", options.DetectionDelay, "time until the policy observes a departure")
 	flags.DurationVar(&options.Step, "step", options.Step, "time between planning rounds")
-	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "time below floor before the policy may repair a volume")
 }
 
 func addScenarioFlags(flags *pflag.FlagSet, scenario *simulate.Scenario) {

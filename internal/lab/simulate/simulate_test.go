@@ -3,6 +3,7 @@ package simulate
 import (
 	"fmt"
 	"math"
+	"path/filepath"
 	"reflect"
 	"runtime"
 	"slices"
@@ -101,26 +102,26 @@ func TestResultDoesNotDependOnCoreCount(t *testing.T) {
 }
 
 func TestPoliciesRankAsExpected(t *testing.T) {
-	source, reports := trace.Generate(trace.GenerateOptions{PeerCount: 200, Days: 15, Seed: 1}), map[string]*Report{}
-	for _, name := range ListPolicies() {
-		reports[name] = runSimulation(t, source, func(options *Options) {
-			options.Settings.Name, options.BytesPerPeer, options.Step = name, 2e9, time.Minute
-			if name != policy.NameHoldfast {
-				options.Settings.Spare = UnlimitedSpare
-			}
-		})
+	options := NewDefaultOptions()
+	options.BytesPerPeer, options.Step = 2e9, time.Minute
+	comparison, err := Compare(t.Context(), trace.Generate(trace.GenerateOptions{PeerCount: 200, Days: 15, Seed: 1}), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := comparison.SavePlot(filepath.Join(t.TempDir(), "plot.png")); err != nil {
+		t.Error(err)
 	}
 	order := []string{NameOracle, policy.NameHoldfast, policy.NameCarbonite, policy.NameTotalRecall, policy.NameEager}
 	for index, name := range order[1:] {
-		if lower, higher := reports[order[index]].RepairBytes, reports[name].RepairBytes; 2*lower >= higher {
+		if lower, higher := comparison.findRun(order[index]).RepairBytes, comparison.findRun(name).RepairBytes; 2*lower >= higher {
 			t.Errorf("%s repairs %d bytes and %s repairs %d; expected over twice as many", order[index], lower, name, higher)
 		}
 	}
-	own := reports[policy.NameHoldfast]
+	own := comparison.findRun(policy.NameHoldfast).Report
 	if own.MaxCountedCopies > 12 || own.LostFiles > 0 || own.UnavailablePPM > 20 || own.StablePeerStorageShare > 0.15 {
 		t.Errorf("holdfast misses a target: %+v", own)
 	}
-	if share := reports[policy.NameMostAvailable].StablePeerStorageShare; share < 0.25 {
+	if share := comparison.findRun(policy.NameMostAvailable).StablePeerStorageShare; share < 0.25 {
 		t.Errorf("most-available stores %.2f of the bytes on the stable peers; expected a pile-up", share)
 	}
 }
