@@ -70,7 +70,7 @@ or joins a fetch. The races are then confined to locations:
 - The lookup after a failed fetch belongs to each reader, because a shared one could predate a later reader.
 - Tombstones of each shard's last 8,192 to 16,384 deletes stop a stale replica or a peer from reviving a file while the
   leader is unreachable. The cost: a file that was deleted and then uploaded again through another gateway can be
-  unavailable during that outage.
+  unavailable during that outage. `delayed-deletes.md` records why that had to change.
 
 ## CPU cost
 

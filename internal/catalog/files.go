@@ -43,16 +43,16 @@ func ReadManifestEntry(reader pebble.Reader, volumeID, generation uint64) (*wire
 	return entry, err
 }
 
-// ListDeletes returns the IDs of the files of deletes after+1 to through, or false if they are no longer on record.
-func ListDeletes(reader pebble.Reader, after, through uint64) (fileIDs [][]byte, isComplete bool, err error) {
+// ListDeletes returns the generations of deletes after+1 to through, or false if they are no longer on record.
+func ListDeletes(reader pebble.Reader, after, through uint64) (files []*wire.LocatedFile, isComplete bool, err error) {
 	for count := after + 1; count <= through; count++ {
-		entry := &wire.FileEntry{}
+		entry := &wire.LocatedFile{}
 		if found, err := readRecord(reader, makeKey(prefixDelete, count), entry); !found {
 			return nil, false, err
 		}
-		fileIDs = append(fileIDs, entry.FileId)
+		files = append(files, entry)
 	}
-	return fileIDs, true, nil
+	return files, true, nil
 }
 
 func (t *shardTransaction) readFile(fileID []byte) *catalogpb.FileRecord {
@@ -158,6 +158,7 @@ func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecor
 		file.HasHashReference = true
 	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {
 		file.NameReferenceCount++
+		file.ReferenceVersion++
 		t.trackReference(fileID, reference)
 		t.write(key, &wire.Empty{})
 	}
@@ -175,6 +176,14 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
 		return Result{}
 	}
+	if expected := command.Expected; expected != nil {
+		if expected.VolumeId != file.VolumeId || expected.Generation != file.Generation {
+			return Result{}
+		}
+		if expected.ReferenceVersion != file.ReferenceVersion {
+			return reject(link.CodeAborted, "the file's names changed since version %d", expected.ReferenceVersion)
+		}
+	}
 	if len(command.Reference) == 0 {
 		if file.NameReferenceCount > 0 {
 			return reject(link.CodeConflict, "%d names refer to the file; delete them first", file.NameReferenceCount)
@@ -187,6 +196,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		}
 		t.remove(key)
 		file.NameReferenceCount--
+		file.ReferenceVersion++
 	}
 	if file.HasHashReference || file.NameReferenceCount > 0 {
 		t.write(makeFileKey(command.FileId), file)
@@ -202,7 +212,8 @@ func (t *shardTransaction) deleteFile(fileID []byte, file *catalogpb.FileRecord)
 	t.editVolume(file.VolumeId).addBytes(file.SealedSize, -1)
 	t.killFile(fileID, file)
 	t.meta.DeleteCount++
-	t.write(makeKey(prefixDelete, t.meta.DeleteCount), &wire.FileEntry{FileId: fileID})
+	t.write(makeKey(prefixDelete, t.meta.DeleteCount),
+		&wire.LocatedFile{VolumeId: file.VolumeId, File: &wire.FileEntry{FileId: fileID, Generation: file.Generation}})
 	if t.meta.DeleteCount > deleteLogLength {
 		t.remove(makeKey(prefixDelete, t.meta.DeleteCount-deleteLogLength))
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"maps"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -122,8 +121,37 @@ func TestFileIsDeletedWithItsLastReference(t *testing.T) {
 		}
 	}
 	deletes, isComplete, err := ListDeletes(shard.db, 0, shard.GetMeta().DeleteCount)
-	if err != nil || !isComplete || !reflect.DeepEqual(deletes, [][]byte{fileID}) {
-		t.Fatalf("ListDeletes = %x, %v, %v", deletes, isComplete, err)
+	if err != nil || !isComplete || len(deletes) != 1 || !bytes.Equal(deletes[0].File.FileId, fileID) {
+		t.Fatalf("ListDeletes = %v, %v, %v", deletes, isComplete, err)
+	}
+}
+
+func TestDelayedDuplicateOfDeleteRemovesNothing(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	fileID := makeFileID(1)
+	makeDelete := func(file *catalogpb.FileRecord) *catalogpb.RemoveReference {
+		return &catalogpb.RemoveReference{FileId: fileID, Expected: &wire.FileVersion{
+			VolumeId: file.VolumeId, Generation: file.Generation, ReferenceVersion: file.ReferenceVersion,
+		}}
+	}
+	ofAbsentFile, ofFirstUpload := makeDelete(&catalogpb.FileRecord{}), makeDelete(shard.upload(fileID, 1, ""))
+	if !shard.execute(ofFirstUpload).Changed {
+		t.Fatal("the delete of the current version removed nothing")
+	}
+	shard.upload(fileID, 1, "")
+	shard.upload(fileID, 1, "name")
+	named, err := ReadFile(shard.db, fileID)
+	requireSuccess(t, err)
+	refused := makeDelete(named)
+	if result := shard.execute(refused); link.GetCode(result.Err) != link.CodeConflict {
+		t.Fatalf("delete by hash of a named file returned %v", result.Err)
+	}
+	shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: []byte("name")})
+	for _, duplicate := range []*catalogpb.RemoveReference{ofAbsentFile, ofFirstUpload, refused} {
+		if shard.execute(duplicate); shard.GetVolume(1).Live.IsEmpty() {
+			t.Fatalf("the duplicate %v deleted the file", duplicate)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 	prefixVolume    = 'v' // volume ID -> VolumeRecord
 	prefixManifest  = 'g' // volume ID, generation -> wire.FileEntry; kept after a delete
 	prefixReference = 'r' // file ID, reference -> empty
-	prefixDelete    = 'd' // delete count -> wire.FileEntry; the latest deleteLogLength
+	prefixDelete    = 'd' // delete count -> wire.LocatedFile; the latest deleteLogLength
 	prefixDirectory = 'c' // -> wire.Directory
 	prefixPeer      = 'p' // peer ID -> wire.PeerSpec
 	prefixHistory   = 'h' // policy time in ms, observation count -> wire.Observation

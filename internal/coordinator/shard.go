@@ -118,7 +118,7 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 			// The commit is not published yet, so no client has been told of it.
 			return nil
 		}
-		response.Found, response.VolumeId = true, volume.ID
+		response.Found, response.VolumeId, response.ReferenceVersion = true, volume.ID, file.ReferenceVersion
 		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
 		response.PeerIds = make([]uint64, 0, len(volume.Holders))
 		for index := range volume.Holders {

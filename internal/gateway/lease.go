@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -38,14 +39,21 @@ type shard struct {
 	mutex       sync.Mutex
 	epoch       uint32
 	deleteCount uint64
-	// Tombstones map recently deleted files to a delete count that includes their delete. They keep stale replicas
-	// and peers from reviving a file while the leader is unreachable.
-	tombstones, olderTombstones map[crypt.FileID]uint64
+	// Tombstones of recently deleted files keep stale replicas and peers from reviving them while the leader is
+	// unreachable.
+	tombstones, olderTombstones map[crypt.FileID]tombstone
 	lookups                     map[lookupKey]*pendingLookup
 }
 
+// tombstone describes a file's latest delete.
+type tombstone struct {
+	// deleteCount includes this delete.
+	deleteCount          uint64
+	volumeID, generation uint64
+}
+
 func newShard(g *Gateway, index uint32) *shard {
-	s := &shard{gateway: g, index: index, tombstones: map[crypt.FileID]uint64{}, lookups: map[lookupKey]*pendingLookup{}}
+	s := &shard{gateway: g, index: index, tombstones: map[crypt.FileID]tombstone{}, lookups: map[lookupKey]*pendingLookup{}}
 	s.reports = newReportQueue(s)
 	return s
 }
@@ -98,7 +106,7 @@ func (s *shard) watchDeletes() {
 		} else if request.Immediate && g.ctx.Err() == nil && !s.isLeaderUnreachable.Swap(true) {
 			g.logger.Warn("shard leader is unreachable; reads bypass the cache", "shard", s.index, "error", err)
 		}
-		if err != nil || (answer.LeaseMs <= 0 && len(answer.FileIds) == 0) {
+		if err != nil || (answer.LeaseMs <= 0 && len(answer.Files) == 0) {
 			sleepFor(g.ctx, watchRetryInterval)
 		}
 	}
@@ -113,17 +121,17 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 		s.olderTombstones = nil
 	}
 	shouldDropAll := answer.DropAll || isNewHistory
-	for _, encoded := range answer.FileIds {
-		id, err := crypt.ParseFileID(encoded)
+	for _, deleted := range answer.Files {
+		id, err := crypt.ParseFileID(deleted.File.GetFileId())
 		if err != nil {
 			shouldDropAll = true
 			continue
 		}
 		s.gateway.cache.dropFile(id)
 		if len(s.tombstones) >= maxTombstones {
-			s.olderTombstones, s.tombstones = s.tombstones, map[crypt.FileID]uint64{}
+			s.olderTombstones, s.tombstones = s.tombstones, map[crypt.FileID]tombstone{}
 		}
-		s.tombstones[id] = answer.DeleteCount
+		s.tombstones[id] = tombstone{answer.DeleteCount, deleted.VolumeId, deleted.File.GetGeneration()}
 	}
 	if shouldDropAll {
 		s.cacheVersion.Add(1)
@@ -137,18 +145,28 @@ func (s *shard) getDeleteCount() uint64 {
 	return s.deleteCount
 }
 
-// isDeletedSince reports whether a tombstone shows that a file was deleted after the shard's first deleteCount deletes.
-func (s *shard) isDeletedSince(id crypt.FileID, deleteCount uint64) bool {
+// getTombstone returns the zero value for a file without one. The caller holds s.mutex.
+func (s *shard) getTombstone(id crypt.FileID) tombstone {
+	return cmp.Or(s.tombstones[id], s.olderTombstones[id])
+}
+
+// isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
+func (s *shard) isDeleted(file *location) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.tombstones[id], s.olderTombstones[id]) > deleteCount
+	latest := s.getTombstone(file.id)
+	if file.volumeID == latest.volumeID {
+		return latest.deleteCount > 0 && file.generation <= latest.generation
+	}
+	// Content changes its volume only after its copies were removed, so only a stale replica can name an earlier one.
+	return file.isFromCatalog && file.deleteCount < latest.deleteCount
 }
 
 // clearTombstone records that a file existed after the shard's first deleteCount deletes.
 func (s *shard) clearTombstone(id crypt.FileID, deleteCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if max(s.tombstones[id], s.olderTombstones[id]) <= deleteCount {
+	if s.getTombstone(id).deleteCount <= deleteCount {
 		delete(s.tombstones, id)
 		delete(s.olderTombstones, id)
 	}

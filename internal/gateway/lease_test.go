@@ -14,7 +14,7 @@ import (
 
 func deleteFile(t *testing.T, g *Gateway, file testFile) {
 	t.Helper()
-	if found, err := g.Delete(t.Context(), file.sha256, nil); !found || err != nil {
+	if found, err := g.Delete(t.Context(), file.sha256); !found || err != nil {
 		t.Fatalf("Delete returned %t, %v", found, err)
 	}
 }
@@ -23,9 +23,11 @@ func TestDeleteInvalidatesCache(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addFile(1, 100, 1)
 		expectRead(t, g, file, nil)
-		if _, err := g.Delete(t.Context(), file.sha256, []byte("conflict")); !errors.Is(err, ErrReferenced) {
+		c.isNamed.Store(true)
+		if _, err := g.Delete(t.Context(), file.sha256); !errors.Is(err, ErrReferenced) {
 			t.Errorf("Delete returned %v", err)
 		}
+		c.isNamed.Store(false)
 		deleteFile(t, g, file)
 		expectRead(t, g, file, ErrNotFound)
 		expectRead(t, g, c.addFile(1, 100, 1), nil)
@@ -132,6 +134,20 @@ func TestStaleReplicaDoesNotReviveDeletedFile(t *testing.T) {
 		expectRead(t, g, kept, nil)
 		c.follower.isStopped.Store(true)
 		expectRead(t, g, deleted, ErrUnavailable)
+	})
+}
+
+func TestContentUploadedAgainIsReadableWithoutCoordinators(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted := c.addFile(1, 100, 1)
+		c.peers[0].claimedGeneration.Store(deleted.entry.Generation)
+		deleteFile(t, g, deleted)
+		uploaded := c.addFile(1, 100, 1)
+		c.leader.isStopped.Store(true)
+		c.follower.isStopped.Store(true)
+		expectRead(t, g, deleted, ErrUnavailable)
+		c.peers[0].claimedGeneration.Store(uploaded.entry.Generation)
+		expectRead(t, g, uploaded, nil)
 	})
 }
 

@@ -41,8 +41,8 @@ type search struct {
 
 // claim is a peer's unverified statement that it has a file.
 type claim struct {
-	peerID, volumeID uint64
-	size             int64
+	peerID, volumeID, generation uint64
+	size                         int64
 }
 
 func newLocator(g *Gateway) *locator {
@@ -72,7 +72,8 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 		}
 		select {
 		case next, ok := <-pending.claims:
-			if isComplete = !ok; ok {
+			isComplete = !ok
+			if ok && !shard.isDeleted(&location{id: key.id, volumeID: next.volumeID, generation: next.generation}) {
 				claims = append(claims, next)
 			}
 		case <-ctx.Done():
@@ -93,7 +94,7 @@ func buildClaimedLocation(shard *shard, id crypt.FileID, claims []claim, model c
 	file := &location{id: id, shard: shard, size: model.size, volumeID: model.volumeID, createdAt: time.Now()}
 	for _, other := range claims {
 		if other.volumeID == model.volumeID && other.size == model.size {
-			file.holders = append(file.holders, other.peerID)
+			file.holders, file.generation = append(file.holders, other.peerID), max(file.generation, other.generation)
 		}
 	}
 	file.recordedCount = len(file.holders)
@@ -184,7 +185,7 @@ func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[
 		isClaimed[id] = true
 		for _, pending := range batch[id] {
 			select {
-			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, size: size}:
+			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, generation: located.GetFile().GetGeneration(), size: size}:
 			default:
 			}
 		}

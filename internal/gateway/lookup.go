@@ -165,10 +165,10 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 		return resolution{}, err
 	}
 	g.metrics.unconfirmedLookups.Inc()
-	if file = query.unconfirmed; file == nil && !s.isDeletedSince(key.id, 0) {
+	if file = query.unconfirmed; file == nil || s.isDeleted(file) {
 		file = g.locator.locateFile(s, key)
 	}
-	if file == nil || s.isDeletedSince(key.id, file.deleteCount) {
+	if file == nil || s.isDeleted(file) {
 		return resolution{}, fmt.Errorf("%w: the catalog did not answer and no current copy was found: %w", ErrUnavailable, err)
 	}
 	s.cacheLocation(file)
@@ -248,7 +248,7 @@ func (q *catalogQuery) run(mode lookupMode) (*location, error) {
 
 func (q *catalogQuery) getTimeout() time.Duration {
 	isOutage := q.shard.isLeaderUnreachable.Load()
-	hasFallback := q.unconfirmed != nil && !q.shard.isDeletedSince(q.id, q.unconfirmed.deleteCount)
+	hasFallback := q.unconfirmed != nil && !q.shard.isDeleted(q.unconfirmed)
 	switch {
 	case hasFallback && isOutage:
 		return outageConfirmationTimeout

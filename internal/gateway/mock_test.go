@@ -59,6 +59,7 @@ type mockPeer struct {
 	ignoresAppends                    atomic.Bool
 	uplink, readDelay, claimedSize    atomic.Int64
 	readCount, readBytes, appendCount atomic.Int64
+	claimedGeneration                 atomic.Uint64
 
 	mutex        sync.Mutex
 	files        map[crypt.FileID][]byte
@@ -76,7 +77,9 @@ func newMockPeer(id uint64) *mockPeer {
 		response := &wire.LocateResponse{}
 		for _, id := range request.FileIds {
 			if size := max(int64(len(p.getCopy(crypt.FileID(id)))), p.claimedSize.Load()); size > 0 {
-				response.Files = append(response.Files, &wire.LocatedFile{VolumeId: mockVolumeID, File: &wire.FileEntry{FileId: id, SealedSize: size}})
+				response.Files = append(response.Files, &wire.LocatedFile{VolumeId: mockVolumeID, File: &wire.FileEntry{
+					FileId: id, Generation: p.claimedGeneration.Load(), SealedSize: size,
+				}})
 			}
 		}
 		return response, nil
@@ -179,7 +182,8 @@ type mockCluster struct {
 	records map[crypt.FileID]mockRecord
 	// frozenRecords, if set, is the follower's stale state.
 	frozenRecords  map[crypt.FileID]mockRecord
-	deletes        [][]byte
+	deletes        []*wire.LocatedFile
+	isNamed        atomic.Bool
 	deleted        chan struct{}
 	confirmedCount uint64
 	leaseExpiry    time.Time
@@ -306,19 +310,22 @@ func (c *mockCluster) watchDeletes(ctx context.Context, request *wire.WatchDelet
 	defer c.mutex.Unlock()
 	c.leaseExpiry = time.Now().Add(mockLease)
 	return &wire.WatchDeletesResponse{
-		Epoch: 1, DeleteCount: uint64(len(c.deletes)), FileIds: c.deletes[request.DeleteCount:], LeaseMs: mockLease.Milliseconds(),
+		Epoch: 1, DeleteCount: uint64(len(c.deletes)), Files: c.deletes[request.DeleteCount:], LeaseMs: mockLease.Milliseconds(),
 	}, nil
 }
 
 // deleteFile leaves the copies on the peers, as a real delete does for a while.
 func (c *mockCluster) deleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	if string(request.Reference) == "conflict" {
+	if c.isNamed.Load() {
 		return nil, link.Errorf(link.CodeConflict, "names refer to the file")
 	}
 	c.mutex.Lock()
-	found := c.records[crypt.FileID(request.FileId)].isCommitted
-	delete(c.records, crypt.FileID(request.FileId))
-	c.deletes = append(c.deletes, request.FileId)
+	record := c.records[crypt.FileID(request.FileId)]
+	found := record.isCommitted && record.entry.Generation == request.Expected.GetGeneration()
+	if found {
+		delete(c.records, crypt.FileID(request.FileId))
+		c.deletes = append(c.deletes, &wire.LocatedFile{VolumeId: mockVolumeID, File: record.entry})
+	}
 	deleteCount, expiry := uint64(len(c.deletes)), c.leaseExpiry
 	c.mutex.Unlock()
 	notifyChannel(c.deleted)

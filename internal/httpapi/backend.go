@@ -62,7 +62,7 @@ func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, lengt
 }
 
 func (b gatewayBackend) Delete(ctx context.Context, sha256 [32]byte) error {
-	_, err := b.Gateway.Delete(ctx, sha256, nil)
+	_, err := b.Gateway.Delete(ctx, sha256)
 	return err
 }
 

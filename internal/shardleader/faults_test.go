@@ -221,7 +221,9 @@ func TestUnobservedTimeStartsNoRepairAndExpiresNoPeer(t *testing.T) {
 }
 
 func (s *simulation) deleteFile(file *simulatedFile) error {
-	_, err := s.leader.Load().RemoveReference(s.t.Context(), file.id, nil)
+	_, err := s.leader.Load().RemoveReference(s.t.Context(), &wire.DeleteFileRequest{
+		FileId: file.id, Expected: &wire.FileVersion{VolumeId: file.volumeID, Generation: file.generation},
+	})
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -101,16 +102,19 @@ func (t *leaseTable) waitForGateways(ctx context.Context, deleteCount uint64) er
 }
 
 // RemoveReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
-func (l *Leader) RemoveReference(ctx context.Context, fileID, reference []byte) (found bool, err error) {
+func (l *Leader) RemoveReference(ctx context.Context, request *wire.DeleteFileRequest) (found bool, err error) {
+	if len(request.Reference) == 0 && request.Expected == nil {
+		return false, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
+	}
 	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
-		RemoveReference: &catalogpb.RemoveReference{FileId: fileID, Reference: reference},
+		RemoveReference: &catalogpb.RemoveReference{FileId: request.FileId, Reference: request.Reference, Expected: request.Expected},
 	}})
 	return result.Changed, err
 }
 
 // DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
 func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	found, err := l.RemoveReference(ctx, request.FileId, request.Reference)
+	found, err := l.RemoveReference(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -147,8 +151,8 @@ func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesReq
 		return response, nil
 	}
 	return response, l.Group.View(func(reader pebble.Reader) error {
-		fileIDs, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
-		response.FileIds, response.DropAll = fileIDs, !isComplete
+		files, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
+		response.Files, response.DropAll = files, !isComplete
 		return err
 	})
 }

@@ -74,7 +74,7 @@ func (x CopyReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CopyReport_Kind.Descriptor instead.
 func (CopyReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_shard_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // LookupRequest finds a file. Any replica reports a file that it has; only the leader reports an absent one.
@@ -151,9 +151,10 @@ type LookupResponse struct {
 	// The answer reflects at least this many of the shard's deletes.
 	DeleteCount uint64 `protobuf:"varint,6,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
 	// Bit n is set if peer_ids[n] is one of the most stable peers, which reads avoid while others can serve.
-	StableHolders uint64 `protobuf:"varint,7,opt,name=stable_holders,json=stableHolders,proto3" json:"stable_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StableHolders    uint64 `protobuf:"varint,7,opt,name=stable_holders,json=stableHolders,proto3" json:"stable_holders,omitempty"`
+	ReferenceVersion uint64 `protobuf:"varint,8,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -235,6 +236,75 @@ func (x *LookupResponse) GetStableHolders() uint64 {
 	return 0
 }
 
+func (x *LookupResponse) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
+// FileVersion is the state of a file that a lookup saw. The zero value is an absent file.
+type FileVersion struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId   uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Increases when the file gains or loses a name.
+	ReferenceVersion uint64 `protobuf:"varint,3,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FileVersion) Reset() {
+	*x = FileVersion{}
+	mi := &file_wire_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileVersion) ProtoMessage() {}
+
+func (x *FileVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
+func (*FileVersion) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FileVersion) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *FileVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FileVersion) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
 // BeginUploadRequest reserves slots and returns the holders to write to. A gateway repeats it, with the
 // results so far, when those holders cannot meet the acknowledgement rule.
 type BeginUploadRequest struct {
@@ -251,7 +321,7 @@ type BeginUploadRequest struct {
 
 func (x *BeginUploadRequest) Reset() {
 	*x = BeginUploadRequest{}
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +333,7 @@ func (x *BeginUploadRequest) String() string {
 func (*BeginUploadRequest) ProtoMessage() {}
 
 func (x *BeginUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +346,7 @@ func (x *BeginUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUploadRequest.ProtoReflect.Descriptor instead.
 func (*BeginUploadRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginUploadRequest) GetShard() uint32 {
@@ -330,7 +400,7 @@ type BeginUploadResponse struct {
 
 func (x *BeginUploadResponse) Reset() {
 	*x = BeginUploadResponse{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +412,7 @@ func (x *BeginUploadResponse) String() string {
 func (*BeginUploadResponse) ProtoMessage() {}
 
 func (x *BeginUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +425,7 @@ func (x *BeginUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUploadResponse.ProtoReflect.Descriptor instead.
 func (*BeginUploadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeginUploadResponse) GetVolumeId() uint64 {
@@ -415,7 +485,7 @@ type UploadTarget struct {
 
 func (x *UploadTarget) Reset() {
 	*x = UploadTarget{}
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +497,7 @@ func (x *UploadTarget) String() string {
 func (*UploadTarget) ProtoMessage() {}
 
 func (x *UploadTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +510,7 @@ func (x *UploadTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
 func (*UploadTarget) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadTarget) GetPeerId() uint64 {
@@ -503,7 +573,7 @@ type CommitUploadRequest struct {
 
 func (x *CommitUploadRequest) Reset() {
 	*x = CommitUploadRequest{}
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +585,7 @@ func (x *CommitUploadRequest) String() string {
 func (*CommitUploadRequest) ProtoMessage() {}
 
 func (x *CommitUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +598,7 @@ func (x *CommitUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUploadRequest.ProtoReflect.Descriptor instead.
 func (*CommitUploadRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitUploadRequest) GetShard() uint32 {
@@ -582,7 +652,7 @@ type CommitUploadResponse struct {
 
 func (x *CommitUploadResponse) Reset() {
 	*x = CommitUploadResponse{}
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +664,7 @@ func (x *CommitUploadResponse) String() string {
 func (*CommitUploadResponse) ProtoMessage() {}
 
 func (x *CommitUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +677,7 @@ func (x *CommitUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUploadResponse.ProtoReflect.Descriptor instead.
 func (*CommitUploadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitUploadResponse) GetCreated() bool {
@@ -630,7 +700,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_wire_shard_proto_msgTypes[7]
+	mi := &file_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +712,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[7]
+	mi := &file_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +725,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationRequest) GetShard() uint32 {
@@ -697,7 +767,7 @@ type ReportCopiesRequest struct {
 
 func (x *ReportCopiesRequest) Reset() {
 	*x = ReportCopiesRequest{}
-	mi := &file_wire_shard_proto_msgTypes[8]
+	mi := &file_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +779,7 @@ func (x *ReportCopiesRequest) String() string {
 func (*ReportCopiesRequest) ProtoMessage() {}
 
 func (x *ReportCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[8]
+	mi := &file_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +792,7 @@ func (x *ReportCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCopiesRequest.ProtoReflect.Descriptor instead.
 func (*ReportCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportCopiesRequest) GetShard() uint32 {
@@ -753,7 +823,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_wire_shard_proto_msgTypes[9]
+	mi := &file_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +835,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[9]
+	mi := &file_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +848,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyReport) GetKind() CopyReport_Kind {
@@ -819,17 +889,20 @@ func (x *CopyReport) GetPlacement() uint32 {
 // DeleteFileRequest removes a reference, and the file with its last one. It returns once every gateway has dropped
 // the file or lost its lease. An empty reference is a delete by hash, which fails with CodeConflict while names remain.
 type DeleteFileRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	FileId        []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	Reference     []byte                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileId    []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Reference []byte                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Required by a delete by hash, from a linearizable lookup. A duplicate of the request can arrive long after the
+	// delete was answered, and must not remove a later upload. It fails with CodeAborted if only the names changed.
+	Expected      *FileVersion `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteFileRequest) Reset() {
 	*x = DeleteFileRequest{}
-	mi := &file_wire_shard_proto_msgTypes[10]
+	mi := &file_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +914,7 @@ func (x *DeleteFileRequest) String() string {
 func (*DeleteFileRequest) ProtoMessage() {}
 
 func (x *DeleteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[10]
+	mi := &file_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +927,7 @@ func (x *DeleteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFileRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFileRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteFileRequest) GetShard() uint32 {
@@ -878,6 +951,13 @@ func (x *DeleteFileRequest) GetReference() []byte {
 	return nil
 }
 
+func (x *DeleteFileRequest) GetExpected() *FileVersion {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
 type DeleteFileResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -887,7 +967,7 @@ type DeleteFileResponse struct {
 
 func (x *DeleteFileResponse) Reset() {
 	*x = DeleteFileResponse{}
-	mi := &file_wire_shard_proto_msgTypes[11]
+	mi := &file_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +979,7 @@ func (x *DeleteFileResponse) String() string {
 func (*DeleteFileResponse) ProtoMessage() {}
 
 func (x *DeleteFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[11]
+	mi := &file_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +992,7 @@ func (x *DeleteFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFileResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFileResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{11}
+	return file_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteFileResponse) GetFound() bool {
@@ -939,7 +1019,7 @@ type WatchDeletesRequest struct {
 
 func (x *WatchDeletesRequest) Reset() {
 	*x = WatchDeletesRequest{}
-	mi := &file_wire_shard_proto_msgTypes[12]
+	mi := &file_wire_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1031,7 @@ func (x *WatchDeletesRequest) String() string {
 func (*WatchDeletesRequest) ProtoMessage() {}
 
 func (x *WatchDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[12]
+	mi := &file_wire_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1044,7 @@ func (x *WatchDeletesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDeletesRequest.ProtoReflect.Descriptor instead.
 func (*WatchDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{12}
+	return file_wire_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchDeletesRequest) GetShard() uint32 {
@@ -1006,7 +1086,8 @@ type WatchDeletesResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	DeleteCount uint64                 `protobuf:"varint,2,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
-	FileIds     [][]byte               `protobuf:"bytes,3,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	// The deleted generations.
+	Files []*LocatedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// True when the deletes cannot be listed: the gateway drops everything that it cached from this shard.
 	DropAll bool `protobuf:"varint,4,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
 	// Counted from when the gateway sent the request, and valid once it has applied this response.
@@ -1017,7 +1098,7 @@ type WatchDeletesResponse struct {
 
 func (x *WatchDeletesResponse) Reset() {
 	*x = WatchDeletesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[13]
+	mi := &file_wire_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1110,7 @@ func (x *WatchDeletesResponse) String() string {
 func (*WatchDeletesResponse) ProtoMessage() {}
 
 func (x *WatchDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[13]
+	mi := &file_wire_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1123,7 @@ func (x *WatchDeletesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDeletesResponse.ProtoReflect.Descriptor instead.
 func (*WatchDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{13}
+	return file_wire_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchDeletesResponse) GetEpoch() uint32 {
@@ -1059,9 +1140,9 @@ func (x *WatchDeletesResponse) GetDeleteCount() uint64 {
 	return 0
 }
 
-func (x *WatchDeletesResponse) GetFileIds() [][]byte {
+func (x *WatchDeletesResponse) GetFiles() []*LocatedFile {
 	if x != nil {
-		return x.FileIds
+		return x.Files
 	}
 	return nil
 }
@@ -1090,7 +1171,7 @@ type ListCopiesResponse struct {
 
 func (x *ListCopiesResponse) Reset() {
 	*x = ListCopiesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[14]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1183,7 @@ func (x *ListCopiesResponse) String() string {
 func (*ListCopiesResponse) ProtoMessage() {}
 
 func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[14]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1196,7 @@ func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{14}
+	return file_wire_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCopiesResponse) GetFound() bool {
@@ -1145,7 +1226,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_wire_shard_proto_msgTypes[15]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1238,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[15]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1251,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{15}
+	return file_wire_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copy) GetPeerId() uint64 {
@@ -1210,7 +1291,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_wire_shard_proto_msgTypes[16]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1303,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[16]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1316,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{16}
+	return file_wire_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardRequest) GetShard() uint32 {
@@ -1278,7 +1359,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1371,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1384,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{17}
+	return file_wire_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatus) GetFileCount() int64 {
@@ -1419,7 +1500,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xfc\x01\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xa9\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1427,7 +1508,14 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12$\n" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
-	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\"\xb0\x01\n" +
+	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
+	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"w\n" +
+	"\vFileVersion\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xb0\x01\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1488,11 +1576,12 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"`\n" +
+	"\fKIND_CORRUPT\x10\x03\"\x98\x01\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\fR\treference\"*\n" +
+	"\treference\x18\x03 \x01(\fR\treference\x126\n" +
+	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"*\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\"\xa1\x01\n" +
 	"\x13WatchDeletesRequest\x12\x14\n" +
@@ -1501,11 +1590,11 @@ const file_wire_shard_proto_rawDesc = "" +
 	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x04 \x01(\x04R\vdeleteCount\x12\x1c\n" +
-	"\timmediate\x18\x05 \x01(\bR\timmediate\"\xa0\x01\n" +
+	"\timmediate\x18\x05 \x01(\bR\timmediate\"\xb7\x01\n" +
 	"\x14WatchDeletesResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12!\n" +
-	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x12\x19\n" +
-	"\bfile_ids\x18\x03 \x03(\fR\afileIds\x12\x19\n" +
+	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x120\n" +
+	"\x05files\x18\x03 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\x12\x19\n" +
 	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\"W\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
@@ -1554,40 +1643,44 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_shard_proto_goTypes = []any{
 	(CopyReport_Kind)(0),         // 0: holdfast.wire.CopyReport.Kind
 	(*LookupRequest)(nil),        // 1: holdfast.wire.LookupRequest
 	(*LookupResponse)(nil),       // 2: holdfast.wire.LookupResponse
-	(*BeginUploadRequest)(nil),   // 3: holdfast.wire.BeginUploadRequest
-	(*BeginUploadResponse)(nil),  // 4: holdfast.wire.BeginUploadResponse
-	(*UploadTarget)(nil),         // 5: holdfast.wire.UploadTarget
-	(*CommitUploadRequest)(nil),  // 6: holdfast.wire.CommitUploadRequest
-	(*CommitUploadResponse)(nil), // 7: holdfast.wire.CommitUploadResponse
-	(*GenerationRequest)(nil),    // 8: holdfast.wire.GenerationRequest
-	(*ReportCopiesRequest)(nil),  // 9: holdfast.wire.ReportCopiesRequest
-	(*CopyReport)(nil),           // 10: holdfast.wire.CopyReport
-	(*DeleteFileRequest)(nil),    // 11: holdfast.wire.DeleteFileRequest
-	(*DeleteFileResponse)(nil),   // 12: holdfast.wire.DeleteFileResponse
-	(*WatchDeletesRequest)(nil),  // 13: holdfast.wire.WatchDeletesRequest
-	(*WatchDeletesResponse)(nil), // 14: holdfast.wire.WatchDeletesResponse
-	(*ListCopiesResponse)(nil),   // 15: holdfast.wire.ListCopiesResponse
-	(*Copy)(nil),                 // 16: holdfast.wire.Copy
-	(*ShardRequest)(nil),         // 17: holdfast.wire.ShardRequest
-	(*ShardStatus)(nil),          // 18: holdfast.wire.ShardStatus
-	(*FileEntry)(nil),            // 19: holdfast.wire.FileEntry
+	(*FileVersion)(nil),          // 3: holdfast.wire.FileVersion
+	(*BeginUploadRequest)(nil),   // 4: holdfast.wire.BeginUploadRequest
+	(*BeginUploadResponse)(nil),  // 5: holdfast.wire.BeginUploadResponse
+	(*UploadTarget)(nil),         // 6: holdfast.wire.UploadTarget
+	(*CommitUploadRequest)(nil),  // 7: holdfast.wire.CommitUploadRequest
+	(*CommitUploadResponse)(nil), // 8: holdfast.wire.CommitUploadResponse
+	(*GenerationRequest)(nil),    // 9: holdfast.wire.GenerationRequest
+	(*ReportCopiesRequest)(nil),  // 10: holdfast.wire.ReportCopiesRequest
+	(*CopyReport)(nil),           // 11: holdfast.wire.CopyReport
+	(*DeleteFileRequest)(nil),    // 12: holdfast.wire.DeleteFileRequest
+	(*DeleteFileResponse)(nil),   // 13: holdfast.wire.DeleteFileResponse
+	(*WatchDeletesRequest)(nil),  // 14: holdfast.wire.WatchDeletesRequest
+	(*WatchDeletesResponse)(nil), // 15: holdfast.wire.WatchDeletesResponse
+	(*ListCopiesResponse)(nil),   // 16: holdfast.wire.ListCopiesResponse
+	(*Copy)(nil),                 // 17: holdfast.wire.Copy
+	(*ShardRequest)(nil),         // 18: holdfast.wire.ShardRequest
+	(*ShardStatus)(nil),          // 19: holdfast.wire.ShardStatus
+	(*FileEntry)(nil),            // 20: holdfast.wire.FileEntry
+	(*LocatedFile)(nil),          // 21: holdfast.wire.LocatedFile
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	19, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
-	5,  // 1: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
-	10, // 2: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
+	20, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
+	6,  // 1: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
+	11, // 2: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
 	0,  // 3: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
-	16, // 4: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 4: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
+	21, // 5: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	17, // 6: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -1596,14 +1689,14 @@ func file_wire_shard_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
-	file_wire_shard_proto_msgTypes[17].OneofWrappers = []any{}
+	file_wire_shard_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

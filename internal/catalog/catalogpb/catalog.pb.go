@@ -283,6 +283,8 @@ type FileRecord struct {
 	SealedSize         int64                  `protobuf:"varint,4,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	HasHashReference   bool                   `protobuf:"varint,5,opt,name=has_hash_reference,json=hasHashReference,proto3" json:"has_hash_reference,omitempty"`
 	NameReferenceCount uint64                 `protobuf:"varint,6,opt,name=name_reference_count,json=nameReferenceCount,proto3" json:"name_reference_count,omitempty"`
+	// Increases when name_reference_count changes.
+	ReferenceVersion uint64 `protobuf:"varint,7,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// The epoch in which the last reference was removed, so that recovery does not bring the content back.
 	DeletedEpoch  uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -357,6 +359,13 @@ func (x *FileRecord) GetHasHashReference() bool {
 func (x *FileRecord) GetNameReferenceCount() uint64 {
 	if x != nil {
 		return x.NameReferenceCount
+	}
+	return 0
+}
+
+func (x *FileRecord) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
 	}
 	return 0
 }
@@ -986,9 +995,11 @@ func (x *AbortUpload) GetGeneration() uint64 {
 }
 
 type RemoveReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	Reference     []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileId    []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// When set, the command applies only to this version of the file.
+	Expected      *wire.FileVersion `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1044,13 @@ func (x *RemoveReference) GetFileId() []byte {
 func (x *RemoveReference) GetReference() []byte {
 	if x != nil {
 		return x.Reference
+	}
+	return nil
+}
+
+func (x *RemoveReference) GetExpected() *wire.FileVersion {
+	if x != nil {
+		return x.Expected
 	}
 	return nil
 }
@@ -1571,7 +1589,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xbb\x03\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xbb\x03\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1585,7 +1603,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\t \x01(\x03R\fwrittenBytes\x12'\n" +
 	"\x0fgeneration_base\x18( \x01(\x04R\x0egenerationBase\x12%\n" +
 	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
-	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\"\x84\x03\n" +
+	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\"\xb1\x03\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -1596,7 +1614,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\vsealed_size\x18\x04 \x01(\x03R\n" +
 	"sealedSize\x12,\n" +
 	"\x12has_hash_reference\x18\x05 \x01(\bR\x10hasHashReference\x120\n" +
-	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\x12#\n" +
+	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\x12+\n" +
+	"\x11reference_version\x18\a \x01(\x04R\x10referenceVersion\x12#\n" +
 	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -1656,10 +1675,11 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"H\n" +
+	"generation\"\x80\x01\n" +
 	"\x0fRemoveReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"Y\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x126\n" +
+	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"Y\n" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
@@ -1743,9 +1763,10 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RecordHistory)(nil),               // 17: holdfast.catalog.RecordHistory
 	(*wire.RecoverVolumeRequest)(nil),   // 18: holdfast.wire.RecoverVolumeRequest
 	(*wire.NameCommand)(nil),            // 19: holdfast.wire.NameCommand
-	(*wire.UpdateDirectoryRequest)(nil), // 20: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 21: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 22: holdfast.wire.Observation
+	(*wire.FileVersion)(nil),            // 20: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 21: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 22: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 23: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
@@ -1759,17 +1780,18 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	13, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
 	18, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
 	19, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	1,  // 11: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	14, // 12: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	20, // 13: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	21, // 14: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	17, // 15: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	22, // 16: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 11: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 12: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	14, // 13: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	21, // 14: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	22, // 15: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	17, // 16: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	23, // 17: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
