@@ -8,7 +8,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -241,7 +240,6 @@ func (f *stripeFetch) sendRequest(ctx context.Context, started *attempt) {
 	}
 	g, results := f.gateway, f.results
 	g.startGoroutine(func() {
-		goroutine.GrowStack()
 		g.runAttempt(ctx, started, request)
 		select {
 		case results <- started:

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -65,8 +66,7 @@ type Gateway struct {
 
 	ctx        context.Context
 	cancel     context.CancelFunc
-	closeMutex sync.RWMutex
-	goroutines sync.WaitGroup
+	goroutines goroutine.Pool
 }
 
 // New starts a gateway. It does not wait for the coordinators.
@@ -116,10 +116,8 @@ func New(config Config) (*Gateway, error) {
 
 // Close cancels all background work and waits for it to end.
 func (g *Gateway) Close() {
-	g.closeMutex.Lock()
 	g.cancel()
-	g.closeMutex.Unlock()
-	g.goroutines.Wait()
+	g.goroutines.Close()
 	g.cache.close()
 }
 
@@ -130,16 +128,7 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 }
 
 // startGoroutine runs a function that ends promptly once g.ctx is cancelled.
-func (g *Gateway) startGoroutine(run func()) {
-	g.closeMutex.RLock()
-	defer g.closeMutex.RUnlock()
-	if g.ctx.Err() != nil {
-		// Close may already be waiting, but the caller still relies on run to deliver its result.
-		go run()
-		return
-	}
-	g.goroutines.Go(run)
-}
+func (g *Gateway) startGoroutine(run func()) { g.goroutines.Go(run) }
 
 func (g *Gateway) startShards(directory *wire.Directory) {
 	g.shardsOnce.Do(func() {

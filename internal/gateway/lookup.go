@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -126,7 +125,6 @@ func (s *shard) joinLookup(key lookupKey) (pending *pendingLookup, isNew bool) {
 	s.lookups[key] = pending
 	s.mutex.Unlock()
 	s.gateway.startGoroutine(func() {
-		goroutine.GrowStack()
 		pending.result, pending.err = s.runLookup(key)
 		s.mutex.Lock()
 		delete(s.lookups, key)
@@ -265,7 +263,6 @@ func (q *catalogQuery) sendRequest(ctx context.Context, caller link.Caller, answ
 	q.pendingCount++
 	request := &wire.LookupRequest{Shard: q.shard.index, FileId: q.id[:], Linearizable: answer.isLinearized}
 	q.shard.gateway.startGoroutine(func() {
-		goroutine.GrowStack()
 		answer.response, answer.err = wire.Lookup.Call(ctx, caller, request)
 		select {
 		case q.answers <- answer:

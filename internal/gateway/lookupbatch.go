@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -63,7 +62,6 @@ func (s *shard) joinBatch(id crypt.FileID) (batch *lookupBatch, index int) {
 
 // runBatch asks the leader, and after lookupHedgeDelay the other replicas too. The first answer counts.
 func (s *shard) runBatch(batch *lookupBatch, previousDone chan struct{}) {
-	goroutine.GrowStack()
 	g := s.gateway
 	waitForChannel(previousDone, maxBatchDelay)
 	s.batcher.mutex.Lock()

@@ -7,8 +7,6 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
-
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
 
 // segmentWindow is the number of segments that one response fetches at a time.
@@ -68,7 +66,6 @@ func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, content *Co
 	table.mutex.Unlock()
 
 	g.startGoroutine(func() {
-		goroutine.GrowStack()
 		shared.err = g.buildResponse(ctx, shared)
 		cancel()
 		table.mutex.Lock()

@@ -121,7 +121,7 @@ func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uin
 		s.processes = append(s.processes, usage.Process{Role: node.Role, PID: node.PID})
 	}
 	s.endpoints[apiNative] = newHoldfastEndpoint(manifest.Gateways, manifest.Token)
-	if len(manifest.S3.Endpoints) == 0 {
+	if !slices.Contains(s.options.APIs, apiS3) {
 		return nil
 	}
 	return s.addS3Endpoint(ctx, newS3Endpoint(manifest.S3.Endpoints, manifest.S3.AccessKey, manifest.S3.SecretKey))
