@@ -17,13 +17,11 @@ const (
 	maxRedialDelay = 250 * time.Millisecond
 	// probeWait is how long after its start calls wait for a dial of an address that is known to be down.
 	probeWait = 250 * time.Millisecond
-	// connsPerServer spreads forwarded calls, because one connection encrypts on one core and decrypts on one.
-	connsPerServer = 4
 )
 
 var errPoolClosed = newTransportError("connection pool is closed: %w", net.ErrClosed)
 
-// Pool keeps one connection to each server that is called, and a few more to a gateway that forwards calls to peers.
+// Pool keeps one connection to each server that is called.
 type Pool struct {
 	config                   *tls.Config
 	idleTimeout, dialTimeout time.Duration
@@ -41,8 +39,6 @@ type endpoint struct {
 	pool    *Pool
 	address string
 	conn    *Conn
-	// siblings are the address's endpoints, this one first. They are immutable, and nil in the others.
-	siblings []*endpoint
 	// dialDone is not nil during a dial.
 	dialDone      chan struct{}
 	dialStartedAt time.Time
@@ -77,11 +73,7 @@ func (p *Pool) Get(address string) Caller {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.endpoints[address] == nil {
-		siblings := make([]*endpoint, connsPerServer)
-		for index := range siblings {
-			siblings[index] = &endpoint{pool: p, address: address}
-		}
-		siblings[0].siblings, p.endpoints[address] = siblings, siblings[0]
+		p.endpoints[address] = &endpoint{pool: p, address: address}
 	}
 	return p.endpoints[address]
 }
@@ -95,7 +87,6 @@ func (p *Pool) Close() {
 }
 
 func (e *endpoint) Call(ctx context.Context, request Request) (Response, error) {
-	e = e.siblings[request.Target%connsPerServer]
 	e.pool.mu.RLock()
 	conn := e.conn
 	e.pool.mu.RUnlock()
