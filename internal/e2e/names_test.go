@@ -217,8 +217,7 @@ func (c *s3Cluster) commitName(key string, object *wire.ObjectRecord) (*wire.Nam
 func TestNamesSweepFencesStalledGatewayAndExpiresUploads(t *testing.T) {
 	c, ctx := startS3Cluster(t, nil), t.Context()
 	key := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(t).Key
-	store := names.New(names.Config{Key: key, Cluster: c.Client()})
-	defer store.Close()
+	store := c.openNameStore()
 	c.putObject("kept", "text/plain", []byte("kept"))
 	c.putObject("source", "text/plain", []byte("leaked"))
 	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: s3Bucket, Key: new("idle")}))(t).UploadId
@@ -287,8 +286,7 @@ func TestNamesListingPagesThroughManyKeys(t *testing.T) {
 
 func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
 	c := startS3Cluster(t, nil)
-	store := names.New(names.Config{Cluster: c.Client()})
-	defer store.Close()
+	store := c.openNameStore()
 	c.putObject("key", "text/plain", []byte("first"))
 	var visitedHashes []string
 	c.require(store.Visit(t.Context(), names.Name{Bucket: *s3Bucket, Key: "key"}, func(object *names.Object) error {
@@ -305,4 +303,39 @@ func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
 		return gateway.ErrNotFound
 	}))
 	expectS3Value(t, "visit count", len(visitedHashes), 2)
+}
+
+func (c *s3Cluster) openNameStore() *names.Store {
+	store := names.New(names.Config{Key: mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.t).Key, Cluster: c.Client()})
+	c.t.Cleanup(store.Close)
+	return store
+}
+
+func TestNamesSweepWithClockAheadKeepsUploads(t *testing.T) {
+	c, ctx := startS3Cluster(t, nil), t.Context()
+	store, name := c.openNameStore(), names.Name{Bucket: *s3Bucket, Key: "video"}
+	uploadID := mustSucceed(store.CreateUpload(ctx, name, nil, nil))(t)
+	now := time.Now().AddDate(0, 1, 0)
+	if err := store.Sweep(ctx, now.Add(-time.Hour), now.Add(-names.UploadTimeout)); err == nil {
+		t.Error("the sweep succeeded; expected an error about the clock")
+	}
+	mustSucceed(store.StatUpload(ctx, name, uploadID))(t)
+}
+
+func TestNamesConditionalCopyOntoSourceKeepsConcurrentOverwrite(t *testing.T) {
+	c := startS3Cluster(t, nil)
+	store, name := c.openNameStore(), names.Name{Bucket: *s3Bucket, Key: "key"}
+	// The hash reference keeps the first version's file after the overwrite.
+	c.upload([]byte("first"))
+	c.putObject("key", "text/plain", []byte("first"))
+	editCount := 0
+	mustSucceed(store.Copy(t.Context(), name, name, &names.Condition{EntityTag: "*"}, func(*names.Object) error {
+		if editCount++; editCount == 1 {
+			c.putObject("key", "text/plain", []byte("second"))
+		}
+		return nil
+	}))(t)
+	c.expectObject("key", []byte("second"))
+	input := &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("key"), CopySource: new("archive/key"), IfMatch: new(`"other"`)}
+	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].CopyObject(t.Context(), input)), "PreconditionFailed")
 }

@@ -180,30 +180,15 @@ func (s *Store) completeFromFile(ctx context.Context, object *Object, change *wi
 }
 
 func (s *Store) completeFromParts(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
-	reader, writer := io.Pipe()
-	streamResult := make(chan error, 1)
-	go func() {
-		var output io.Writer = writer
-		if completion.Digest != nil {
-			output = io.MultiWriter(writer, completion.Digest)
-		}
-		err := s.Stream(ctx, output, completion.Parts...)
-		writer.CloseWithError(err)
-		streamResult <- err
-	}()
-	upload, err := s.config.Files.Receive(ctx, reader, object.Size)
-	_ = reader.Close() // It never fails.
-	if err == nil {
-		defer upload.Close()
-	}
-	if streamErr := <-streamResult; streamErr != nil && !errors.Is(streamErr, io.ErrClosedPipe) {
-		err = streamErr
-	}
-	if err == nil && completion.Digest != nil {
-		err = completion.Verify()
-	}
+	upload, err := s.receiveObjects(ctx, completion.Digest, object.Size, completion.Parts...)
 	if err != nil {
 		return nil, err
+	}
+	defer upload.Close()
+	if completion.Digest != nil {
+		if err := completion.Verify(); err != nil {
+			return nil, err
+		}
 	}
 	return s.storeAndChange(ctx, upload, object, change)
 }

@@ -107,7 +107,7 @@ type Store struct {
 	goroutines sync.WaitGroup
 	shardsOnce sync.Once
 	shards     atomic.Pointer[[]*shard]
-	// knownBuckets has the buckets that existed when CheckBucket last asked.
+	// knownBuckets has the buckets that existed when CheckName last asked.
 	knownBuckets sync.Map
 }
 

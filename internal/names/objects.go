@@ -130,7 +130,8 @@ func (s *Store) getFileShard(entry *wire.FileReference) *shard {
 }
 
 // Copy gives source's content a second name without moving bytes. edit, if not nil, receives each candidate for the new
-// object and may change its Headers and Checksum, or fail. A copy onto its source is atomic.
+// object and may change its Headers and Checksum, or fail. A copy onto its source is atomic, and
+// ignores condition.Reference.
 func (s *Store) Copy(ctx context.Context, source, destination Name, condition *Condition, edit func(*Object) error) (copied *Object, err error) {
 	if err := s.CheckName(ctx, destination); err != nil {
 		return nil, err
@@ -144,12 +145,16 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, condition *C
 			}
 		}
 		change := &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: destination.Bucket, Key: destination.Key, Condition: condition}
-		isGuarded := source == destination && condition == nil
-		if isGuarded {
-			change.Condition = &Condition{Reference: object.Reference}
+		if source == destination {
+			change.Condition = &Condition{Reference: object.Reference, EntityTag: condition.GetEntityTag(), IsAbsent: condition.GetIsAbsent()}
 		}
-		if copied, err = s.referAndChange(ctx, next, change); isGuarded && errors.Is(err, ErrConditionFailed) {
-			return gateway.ErrNotFound
+		copied, err = s.referAndChange(ctx, next, change)
+		if source == destination && errors.Is(err, ErrConditionFailed) {
+			if current, statErr := s.Stat(ctx, source); statErr != nil {
+				return statErr
+			} else if !bytes.Equal(current.Reference, object.Reference) {
+				return gateway.ErrNotFound // Visit starts again with the newer version.
+			}
 		}
 		return err
 	})

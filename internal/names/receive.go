@@ -26,18 +26,9 @@ type Received struct {
 
 // Receive reads a body of sizeHint bytes, or of unknown length if that is -1.
 func (s *Store) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Received, error) {
-	digest := md5.New() //nolint:gosec // S3 defines ETags with it.
-	output, flush := io.Writer(digest), func() {}
-	if sizeHint < 0 || sizeHint > digestBlockBytes {
-		background := startBackgroundDigest(digest)
-		output, flush = background, background.flush
-	}
-	upload, err := s.config.Files.Receive(ctx, io.TeeReader(body, output), sizeHint)
-	flush()
-	if err != nil {
-		return nil, err
-	}
-	return &Received{upload, hex.EncodeToString(digest.Sum(nil))}, nil
+	return computeEntityTag(sizeHint, func(digest io.Writer) (*gateway.Upload, error) {
+		return s.config.Files.Receive(ctx, io.TeeReader(body, digest), sizeHint)
+	})
 }
 
 // ReceiveStored reads a stored file as if a client had sent it. A mere reference would not do for a new name: the file
@@ -47,19 +38,48 @@ func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, 
 	if err != nil {
 		return nil, err
 	}
+	return computeEntityTag(size, func(digest io.Writer) (*gateway.Upload, error) {
+		return s.receiveObjects(ctx, digest, size, &Object{Sha256: sha256[:], Size: size})
+	})
+}
+
+// computeEntityTag calls receive, which must also write the content to digest.
+func computeEntityTag(sizeHint int64, receive func(digest io.Writer) (*gateway.Upload, error)) (*Received, error) {
+	digest := md5.New() //nolint:gosec // S3 defines ETags with it.
+	output, flush := io.Writer(digest), func() {}
+	if sizeHint < 0 || sizeHint > digestBlockBytes {
+		background := startBackgroundDigest(digest)
+		output, flush = background, background.flush
+	}
+	upload, err := receive(output)
+	flush()
+	if err != nil {
+		return nil, err
+	}
+	return &Received{upload, hex.EncodeToString(digest.Sum(nil))}, nil
+}
+
+// receiveObjects receives the concatenation of objects, which has size bytes, and also writes it to digest unless that
+// is nil.
+func (s *Store) receiveObjects(ctx context.Context, digest io.Writer, size int64, objects ...*Object) (*gateway.Upload, error) {
 	reader, writer := io.Pipe()
 	streamResult := make(chan error, 1)
 	go func() {
-		err := s.Stream(ctx, writer, &Object{Sha256: sha256[:], Size: size})
+		err := s.Stream(ctx, writer, objects...)
 		writer.CloseWithError(err)
 		streamResult <- err
 	}()
-	received, err := s.Receive(ctx, reader, size)
+	var input io.Reader = reader
+	if digest != nil {
+		input = io.TeeReader(reader, digest)
+	}
+	upload, err := s.config.Files.Receive(ctx, input, size)
 	_ = reader.Close() // It never fails.
+	// Receive reports a failed stream as an incomplete body, which hides the cause.
 	if streamErr := <-streamResult; err != nil && streamErr != nil && !errors.Is(streamErr, io.ErrClosedPipe) {
 		err = streamErr
 	}
-	return received, err
+	return upload, err
 }
 
 type backgroundDigest struct {

@@ -50,10 +50,13 @@ func (s *Store) releaseOnDemand(shard *shard) {
 func (s *Store) Sweep(ctx context.Context, referenceCutoff, uploadCutoff time.Time) error {
 	shards, err := s.listShards(ctx)
 	for _, shard := range shards {
-		// Raising the abort time also drops the shard's record of old changes.
-		_, abortErr := shard.abortReferences(ctx, referenceCutoff, nil)
-		err = errors.Join(err, abortErr, s.expireUploads(ctx, shard, uploadCutoff), s.releaseReferences(ctx, shard),
-			s.removeLeakedReferences(ctx, shards, shard, referenceCutoff))
+		// Raising the abort time drops the shard's record of old changes. The shard refuses a time in its future, which
+		// shows that this gateway's clock is ahead and would expire active uploads.
+		_, shardErr := shard.abortReferences(ctx, referenceCutoff, nil)
+		if shardErr == nil {
+			shardErr = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, shards, shard, referenceCutoff))
+		}
+		err = errors.Join(err, shardErr, s.releaseReferences(ctx, shard))
 	}
 	return err
 }
