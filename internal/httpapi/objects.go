@@ -99,11 +99,15 @@ func (h *Handler) serveObjectPut(current nameExchange) (int, error) {
 	if sourceCount > 1 || (sourceCount == 1 && current.request.ContentLength != 0) {
 		return 0, newRequestError("expected only one of a body, attach, copy_from and move_from")
 	}
+	isCopy := query.Has("copy_from") || query.Has("move_from")
+	if query.Has("source_sha256") && !isCopy {
+		return 0, newRequestError("source_sha256 needs copy_from or move_from; the header %s checks a body", client.SHA256Header)
+	}
 	if err := h.config.Names.Store.CheckName(current.request.Context(), current.name); err != nil {
 		return 0, err
 	}
 	put := h.storeObject
-	if query.Has("copy_from") || query.Has("move_from") {
+	if isCopy {
 		put = h.copyObject
 	}
 	object, err := put(current, mayOverwrite)

@@ -119,8 +119,8 @@ func (h *Handler) copyPart(e *exchange) error {
 	return e.writeXML("CopyPartResult", newCopyResult(part))
 }
 
-// sliceSource reads the copied range only if the upload needs its checksum. Otherwise the part's ETag is derived from
-// the source's hash and the range, so that renaming a large object moves no bytes.
+// sliceSource reads the copied range only if the upload needs its checksum, so that renaming a large object moves no
+// bytes. If the range's MD5 is unknown, the part's ETag is derived from the source's hash and the range.
 func (h *Handler) sliceSource(e *exchange, source *names.Object, algorithm string) (*names.Object, error) {
 	if err := checkSourceConditions(e.request.Header, source); err != nil {
 		return nil, err
@@ -132,9 +132,13 @@ func (h *Handler) sliceSource(e *exchange, source *names.Object, algorithm strin
 	}
 	slice, digests := names.SliceObject(source, offset, size), newDigester(algorithm)
 	var err error
-	if algorithm != "" {
+	switch {
+	case algorithm != "":
 		err = h.Names.Stream(e.ctx, digests, slice)
-	} else {
+	case size == source.Size && len(source.PartSizes) == 0:
+		slice.EntityTag = source.EntityTag
+		return slice, nil
+	default:
 		_, err = fmt.Fprintf(digests, "%x %d %d", source.Sha256, offset, size)
 	}
 	attributes := digests.getAttributes()

@@ -16,6 +16,7 @@ import (
 var (
 	noSniffValue     = []string{"nosniff"}
 	sandboxValue     = []string{"sandbox"}
+	noCacheValue     = []string{"no-cache"}
 	bytesValue       = []string{"bytes"}
 	defaultTypeValue = []string{"binary/octet-stream"}
 )
@@ -161,6 +162,11 @@ func (h *Handler) getObject(e *exchange) error {
 func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 	header := e.writer.Header()
 	header["Content-Type"] = defaultTypeValue
+	if e.signature == nil || e.signature.isPresigned {
+		// Browsers and proxies would otherwise derive a lifetime from Last-Modified, and serve an overwritten or deleted
+		// object or an expired link. An SDK does not get the header, because it would copy it as stored metadata.
+		header["Cache-Control"] = noCacheValue
+	}
 	for _, stored := range object.Headers {
 		header[stored.Name] = []string{string(stored.Value)}
 	}
