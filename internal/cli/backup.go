@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -21,7 +20,7 @@ import (
 
 func describeBackup(summary operator.BackupSummary) string {
 	return fmt.Sprintf("backup of %s: %d shards, %s of records\n",
-		summary.Created.Format(time.RFC3339), summary.ShardCount, humanize.Bytes(uint64(summary.RecordBytes)))
+		summary.Created.Format(time.RFC3339), summary.ShardCount, cliutil.FormatBytes(summary.RecordBytes))
 }
 
 func newBackupCommand() *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ type batchRun struct {
 	batch     *transfer.Batch
 }
 
-// newBatchCommand is newClientCommand with --parallel, --overwrite and --quiet.
+// newBatchCommand is newClientCommand with the flags of transfer.Options.
 func newBatchCommand(command *cobra.Command, action func(context.Context, *batchRun) error, completers ...completer) *cobra.Command {
 	var options transfer.Options
 	flags := command.Flags()
@@ -34,6 +35,9 @@ func newBatchCommand(command *cobra.Command, action func(context.Context, *batch
 	flags.BoolVarP(&options.IsQuiet, "quiet", "q", false, "show no progress")
 	if command.Name() != "rm" {
 		flags.BoolVar(&options.Overwrite, "overwrite", false, "replace a destination that has different content")
+	}
+	if command.Name() == "put" {
+		flags.BoolVar(&options.Resend, "resend", false, "also send the files whose names already have their content, to replace lost copies")
 	}
 	return newClientCommand(command, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
 		if options.Parallelism < 1 || options.Parallelism > maxParallelism {
@@ -54,7 +58,7 @@ func (r *batchRun) runTasks(ctx context.Context, tasks []transfer.Task, verb, lo
 	}{summary, location, cliutil.GetExitCode(err).String()}
 	text := fmt.Sprintf("%s: %d %s", cliutil.EscapeText(location), summary.DoneCount, verb)
 	if summary.DoneBytes > 0 {
-		text += " (" + transfer.FormatBytes(summary.DoneBytes) + ")"
+		text += " (" + cliutil.FormatBytes(summary.DoneBytes) + ")"
 	}
 	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, len(summary.Ignored), len(summary.Failed), summary.Seconds)
 	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
@@ -68,11 +72,32 @@ func isHash(argument string) bool {
 
 // parseName parses BUCKET or BUCKET/KEY, which may start with s3://.
 func parseName(argument string) (name client.Name, err error) {
+	if isHash(argument) {
+		return name, cliutil.UsageErrorf("%s is a SHA-256; expected BUCKET/KEY, which 'holdfast cp SHA256 BUCKET/KEY' creates", argument)
+	}
 	name.Bucket, name.Key, _ = strings.Cut(strings.TrimPrefix(argument, "s3://"), "/")
 	if err = names.ValidateBucket(name.Bucket); name.Key != "" {
 		err = names.Name(name).Validate()
 	}
 	return name, cliutil.WithExitCode(cliutil.ExitUsage, err)
+}
+
+// parseKey is parseName for an argument that must have a key.
+func parseKey(argument string) (client.Name, error) {
+	name, err := parseName(argument)
+	if err == nil && name.Key == "" {
+		err = cliutil.UsageErrorf("%s has no key; expected BUCKET/KEY", argument)
+	}
+	return name, err
+}
+
+// parseDestination is parseName for a new name. It refuses a key that get could not write into a directory.
+func parseDestination(argument string) (client.Name, error) {
+	name, err := parseName(argument)
+	if err == nil && !fs.ValidPath(strings.TrimSuffix(name.String(), "/")) {
+		err = cliutil.UsageErrorf("the destination %s has '.', '..' or an empty element; expected BUCKET/KEY or BUCKET/PREFIX/", argument)
+	}
+	return name, err
 }
 
 func isPrefix(name client.Name) bool { return name.Key == "" || strings.HasSuffix(name.Key, "/") }

@@ -135,6 +135,7 @@ func TestUsageErrorsCreateNothing(t *testing.T) {
 	for _, arguments := range []string{
 		"status", "peer", "cluster down", "cluster up", "cluster up --directory d --floor 9", "cluster up --directory d --peers -1",
 		"peer --data-directory d --quota lots", "peer --data-directory d --time-zone noon",
+		"peer --data-directory d --quota 200", "peer set --data-directory d --uplink 10",
 		"gateway --data-directory d --cluster-file f --link-address :1", "init --cluster-file f",
 		"init --cluster-file f --coordinators 127.0.0.1", "init --cluster-file f --coordinators 127.0.0.1:1 --replicas 3",
 	} {
@@ -144,6 +145,16 @@ func TestUsageErrorsCreateNothing(t *testing.T) {
 	}
 	if entries, _ := os.ReadDir("."); len(entries) != 0 {
 		t.Errorf("the commands created %v", entries)
+	}
+}
+
+func TestDataDirectoryExpandsTilde(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("USERPROFILE", home)
+	result := decodeObject(t, runCommand(t, cliutil.ExitNotFound, "peer", "status", "--data-directory=~/holdfast", "--json"))
+	if expected := filepath.Join(home, "holdfast"); !strings.Contains(fmt.Sprint(result["message"]), expected) {
+		t.Errorf("peer status printed %v; expected the directory %s", result, expected)
 	}
 }
 

@@ -39,7 +39,7 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runCluster(command) },
 	}
 	flags := up.Flags()
-	flags.StringVar(&f.directory, "directory", "", "directory for all of the cluster's data and logs")
+	flags.Var((*cliutil.Path)(&f.directory), "directory", "directory for all of the cluster's data and logs")
 	flags.IntVar(&f.peerCount, "peers", localcluster.DefaultPeerCount, "number of peers")
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&f.coordinatorCount, "coordinators", 1, "number of coordinators")

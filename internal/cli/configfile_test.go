@@ -13,10 +13,10 @@ func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {
 	if err := command.ParseFlags([]string{"--isp=flag"}); err != nil {
 		t.Fatal(err)
 	}
-	if err := applyConfig(command.Flags(), []byte("\uFEFFQuota = '2GB'\r\nuplink = 1000\r\ntime-zone = 5.5\r\nisp = 'file'\r\n")); err != nil {
+	if err := applyConfig(command.Flags(), []byte("\uFEFFQuota = '2GB'\r\nuplink = 1000000\r\ntime-zone = 5.5\r\nisp = 'file'\r\n")); err != nil {
 		t.Fatal(err)
 	}
-	for name, expected := range map[string]string{"quota": "2GB", "uplink": "1000", "time-zone": "5.5", "isp": "flag"} {
+	for name, expected := range map[string]string{"quota": "2GB", "uplink": "1MB", "time-zone": "5.5", "isp": "flag"} {
 		if actual := command.Flags().Lookup(name).Value.String(); actual != expected {
 			t.Errorf("--%s is %q; expected %q", name, actual, expected)
 		}
@@ -26,7 +26,7 @@ func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {
 func TestConfigErrorsNameTheCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"qouta = 1": `"qouta" is unknown`, "config = 'other'": "unknown", "[peer]\nquota = 1": `"peer" is unknown`, "quota = 'lots'": `size is "lots"`,
-		"name = 'a'\nquota = 2GB": "line 2", "quota = [1]": "expected a string", "quota = 1\nQUOTA = 2": "repeated",
+		"name = 'a'\nquota = 2GB": "line 2", "quota = [1]": "expected a string", "quota = 1000000\nQUOTA = 2000000": "repeated",
 	} {
 		if err := applyConfig(newPeerCommand().Flags(), []byte(document)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%q returned %v; expected an error that contains %q", document, err, expected)

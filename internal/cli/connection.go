@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,8 +52,12 @@ func newClientCommand(command *cobra.Command, action clientAction, completers ..
 			ctx, cancel = context.WithTimeout(ctx, f.timeout)
 			defer cancel()
 		}
+		err = action(ctx, command, cluster, arguments)
+		if errors.Is(err, client.ErrDenied) {
+			err = fmt.Errorf("%w; check HOLDFAST_TOKEN or --token", err)
+		}
 		// Errors quote keys and file names, which other people choose.
-		return cliutil.EscapeError(action(ctx, command, cluster, arguments))
+		return cliutil.EscapeError(err)
 	}
 	return command
 }

@@ -65,7 +65,7 @@ func describeDanglingNames(report operator.NameReport) string {
 		return ""
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d names have no file; upload or delete them again:\n", report.DanglingNames)
+	fmt.Fprintf(&text, "%d names have no file; upload them again with 'put --resend', or delete them:\n", report.DanglingNames)
 	for _, name := range report.FirstDanglingNames {
 		fmt.Fprintf(&text, "  %q\n", name)
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/transfer"
 )
 
 func formatLocalTime(value time.Time) string { return value.Local().Format(time.DateTime) }
@@ -93,7 +92,7 @@ func formatPage(bucket string, page client.Page) string {
 	for objects, prefixes := page.Objects, page.Prefixes; len(objects)+len(prefixes) > 0; {
 		var date, size, key string
 		if len(prefixes) == 0 || (len(objects) > 0 && objects[0].Key < prefixes[0]) {
-			date, size, key, objects = formatLocalTime(objects[0].GetModTime()), transfer.FormatBytes(objects[0].Size), objects[0].Key, objects[1:]
+			date, size, key, objects = formatLocalTime(objects[0].GetModTime()), cliutil.FormatBytes(objects[0].Size), objects[0].Key, objects[1:]
 		} else {
 			key, prefixes = prefixes[0], prefixes[1:]
 		}
@@ -109,7 +108,7 @@ func newStatCommand() *cobra.Command {
 		var object client.Object
 		if isHash(arguments[0]) {
 			object.File, err = archive.Stat(ctx, arguments[0])
-		} else if object.Name, err = parseName(arguments[0]); err == nil {
+		} else if object.Name, err = parseKey(arguments[0]); err == nil {
 			object, err = archive.StatObject(ctx, object.Name)
 		}
 		if err != nil {
@@ -119,7 +118,7 @@ func newStatCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n%s", object.Size, transfer.FormatBytes(object.Size), object.SHA256, formatCopies(copies))
+		text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n%s", object.Size, cliutil.FormatBytes(object.Size), object.SHA256, formatCopies(copies))
 		if object.Key == "" {
 			return cliutil.PrintResult(command, struct {
 				client.File
@@ -145,7 +144,7 @@ func newLinkCommand() *cobra.Command {
 		if options.Lifetime < time.Second || options.Lifetime > client.MaxLinkLifetime {
 			return cliutil.UsageErrorf("--lifetime is %v; expected 1s to %v", options.Lifetime, client.MaxLinkLifetime)
 		}
-		name, err := parseName(arguments[0])
+		name, err := parseKey(arguments[0])
 		if err != nil {
 			return err
 		}

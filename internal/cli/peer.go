@@ -30,8 +30,8 @@ type limitFlags struct {
 }
 
 func (f *limitFlags) addFlags(command *cobra.Command) {
-	command.Flags().Var(&f.quota, "quota", "most disk space to use; 0 is unlimited (default: as stored, at first 50GB)")
-	command.Flags().Var(&f.uplink, "uplink", "most upload bandwidth to use, such as 20Mbit/s; 0 is unlimited (default: as stored, at first 0)")
+	command.Flags().Var(cliutil.RequireUnit(&f.quota), "quota", "most disk space to use; 0 is unlimited (default: as stored, at first 50GB)")
+	command.Flags().Var(cliutil.RequireUnit(&f.uplink), "uplink", "most upload bandwidth to use, such as 20Mbit/s; 0 is unlimited (default: as stored, at first 0)")
 }
 
 // getChange returns the limits whose flags were given.

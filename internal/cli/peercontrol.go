@@ -21,11 +21,12 @@ const leavePollInterval = 500 * time.Millisecond
 
 // addPeerDirectory makes command call run with the required --data-directory.
 func addPeerDirectory(command *cobra.Command, run func(directory string) error) *cobra.Command {
-	directory := command.Flags().String("data-directory", "", "the peer's data directory")
+	var directory cliutil.Path
+	command.Flags().Var(&directory, "data-directory", "the peer's data directory")
 	requireFlags(command, "data-directory")
 	command.Args = cobra.NoArgs
 	command.RunE = func(*cobra.Command, []string) error {
-		err := run(*directory)
+		err := run(string(directory))
 		if errors.Is(err, peer.ErrNotEnrolled) {
 			return cliutil.WithExitCode(cliutil.ExitNotFound, err)
 		}
@@ -76,7 +77,7 @@ func formatPeerStatus(status peer.Status) string {
 		state = "running, but not connected to a gateway"
 	}
 	if status.QuotaBytes > 0 {
-		quota = humanize.Bytes(uint64(status.QuotaBytes))
+		quota = cliutil.FormatBytes(status.QuotaBytes)
 	}
 	if status.UplinkBytesPerSecond > 0 {
 		uplink = humanize.SIWithDigits(float64(8*status.UplinkBytesPerSecond), 2, "bit/s")
@@ -89,7 +90,7 @@ func formatPeerStatus(status peer.Status) string {
 		printRow("Gateways", strings.TrimSpace(fmt.Sprint(len(status.ConnectedGateways), " connected  ", strings.Join(status.ConnectedGateways, " "))))
 		printRow("Files", humanize.Comma(status.FileCount))
 	}
-	printRow("Used", humanize.Bytes(uint64(status.UsedBytes))+" of "+quota)
+	printRow("Used", cliutil.FormatBytes(status.UsedBytes)+" of "+quota)
 	printRow("Uplink", uplink)
 	switch {
 	case status.Leaving:
@@ -105,7 +106,7 @@ func formatRelease(status peer.Status) string {
 	if progress == nil {
 		return "continues when the peer starts"
 	}
-	text := fmt.Sprintf("%s in %d volumes remain", humanize.Bytes(uint64(progress.RemainingBytes)), progress.RemainingVolumes)
+	text := fmt.Sprintf("%s in %d volumes remain", cliutil.FormatBytes(progress.RemainingBytes), progress.RemainingVolumes)
 	if status.LeaveStartBytes > 0 {
 		text = fmt.Sprintf("%d%%, %s", max(0, 100*(status.LeaveStartBytes-progress.RemainingBytes)/status.LeaveStartBytes), text)
 	}

@@ -43,8 +43,11 @@ func putPath(ctx context.Context, run *batchRun) error {
 	var destination client.Name
 	if len(run.arguments) == 2 {
 		var err error
-		if destination, err = parseName(run.arguments[1]); err != nil {
+		if destination, err = parseDestination(run.arguments[1]); err != nil {
 			return err
+		}
+		if areSiblings(path, run.arguments[1]) {
+			return cliutil.UsageErrorf("the destination %[1]s is also a local path, but put takes one PATH; pass the parent directory, or s3://%[1]s", run.arguments[1])
 		}
 	}
 	if path != standardStreamPath {
@@ -77,6 +80,15 @@ func putPath(ctx context.Context, run *batchRun) error {
 		}
 		return putFile(ctx, run, spool, size, destination)
 	})
+}
+
+// areSiblings reports whether two arguments look like the expansion of a wildcard: two files or two directories in
+// one directory.
+func areSiblings(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return firstErr == nil && secondErr == nil && firstInfo.IsDir() == secondInfo.IsDir() && !os.SameFile(firstInfo, secondInfo) &&
+		filepath.Dir(filepath.Clean(first)) == filepath.Dir(filepath.Clean(second))
 }
 
 // isAtEnd tells an empty file from one that only reports size 0, as those in /proc do.

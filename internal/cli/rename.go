@@ -35,7 +35,7 @@ func newRenameCommand(commandName, summary, verb string, copyObject copyFunction
 }
 
 func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string, copyObject copyFunction) error {
-	destination, err := parseName(run.arguments[1])
+	destination, err := parseDestination(run.arguments[1])
 	if err != nil {
 		return err
 	}
@@ -65,15 +65,12 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		return cliutil.PrintResult(run.command, object, "")
 	}
 	destination = makePrefix(destination)
-	sources := map[client.Name]bool{}
-	for _, object := range selected.objects {
-		sources[object.Name] = true
-	}
 	var tasks []transfer.Task
 	for _, object := range selected.objects {
 		target := client.Name{Bucket: destination.Bucket, Key: destination.Key + strings.TrimPrefix(object.Key, selected.prefix)}
-		if sources[target] {
-			return cliutil.UsageErrorf("%v is both a source and the destination of %v; use a prefix that does not overlap", target, object.Name)
+		// After an interruption, the next run would take such a target for a source.
+		if target.Bucket == source.Bucket && strings.HasPrefix(target.Key, selected.prefix) {
+			return cliutil.UsageErrorf("the destination %v of %v is under the source; use a prefix that does not overlap", target, object.Name)
 		}
 		// The marker of an empty directory has no counterpart at the top of a bucket.
 		if target.Key != "" || object.Size > 0 {

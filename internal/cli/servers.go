@@ -33,7 +33,7 @@ type roleFlags struct {
 
 func (f *roleFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.dataDirectory, "data-directory", "", "directory for this node's data")
+	flags.Var((*cliutil.Path)(&f.dataDirectory), "data-directory", "directory for this node's data")
 	flags.StringVar(&f.debugAddress, "debug-address", "", "host:port that serves /debug/pprof/ without authentication (default: off)")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	addConfigFlag(command)

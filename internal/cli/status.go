@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -34,7 +33,6 @@ func newStatusCommand() *cobra.Command {
 }
 
 func formatStatus(status client.Status) string {
-	formatBytes := func(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
 	uploads := "accepted"
 	if !status.AcceptingUploads {
 		uploads = "refused: fewer than 3 churn groups accept copies"
@@ -42,9 +40,9 @@ func formatStatus(status client.Status) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)
 	fmt.Fprintf(&text, "Uploads:  %s\n", uploads)
-	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, formatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
+	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, cliutil.FormatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
 	fmt.Fprintf(&text, "Copies:   mean %.1f, maximum %d; %d files over the limit\n", status.MeanCountedCopies, status.MaxCountedCopies, status.OverLimitFiles)
-	fmt.Fprintf(&text, "Repair:   %s in total; %d active transfers\n", formatBytes(status.RepairBytesTotal), status.ActiveTransfers)
+	fmt.Fprintf(&text, "Repair:   %s in total; %d active transfers\n", cliutil.FormatBytes(status.RepairBytesTotal), status.ActiveTransfers)
 	for copyCount, fileCount := range status.FilesByReachableCopies {
 		if fileCount > 0 {
 			fmt.Fprintf(&text, "Files with %d reachable copies: %d\n", copyCount, fileCount)

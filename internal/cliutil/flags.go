@@ -3,6 +3,8 @@ package cliutil
 import (
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +14,46 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
+
+// FormatBytes returns a size such as "1.5 GB".
+func FormatBytes(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
+
+// Path is a flag value that replaces a leading "~" by the home directory. No shell does that in --flag=~/path, in a
+// configuration file or on Windows.
+type Path string
+
+// Set implements pflag.Value.
+func (p *Path) Set(text string) error {
+	if rest, hasTilde := strings.CutPrefix(text, "~"); hasTilde && (rest == "" || os.IsPathSeparator(rest[0])) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return err
+		}
+		text = filepath.Join(home, rest)
+	}
+	*p = Path(text)
+	return nil
+}
+
+func (p Path) String() string { return string(p) }
+
+// Type implements pflag.Value.
+func (*Path) Type() string { return "path" }
+
+// minUnitlessValue is far above any count of gigabytes or megabits that a user would type.
+const minUnitlessValue = 100_000
+
+// RequireUnit wraps a ByteSize or ByteRate so that it refuses a small number without a unit, such as 200 for 200GB.
+func RequireUnit(value pflag.Value) pflag.Value { return unitValue{value} }
+
+type unitValue struct{ pflag.Value }
+
+func (v unitValue) Set(text string) error {
+	if number, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && number > 0 && number < minUnitlessValue {
+		return fmt.Errorf("%s has no unit and would count bytes; expected a size such as 200GB or a rate such as 20Mbit/s", text)
+	}
+	return v.Value.Set(text)
+}
 
 // ByteSize is a flag value in bytes, written as 1048576, 500MB or 1.5GiB.
 type ByteSize int64

@@ -242,3 +242,50 @@ func TestKilledDownloadResumes(t *testing.T) {
 		}
 	}
 }
+
+func TestMistakenArgumentsChangeNothing(t *testing.T) {
+	c := startCluster(t, configureSmallCluster)
+	files := map[string]string{"one.jpg": "1", "two.jpg": "2", "scans/scans/page": "3"}
+	directory := c.writeTree(files)
+	expectExitCode := func(expected cliutil.ExitCode, line string) {
+		t.Helper()
+		command := c.newClientCommand(strings.Fields(line)...)
+		command.Dir = directory
+		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(expected) {
+			t.Errorf("holdfast %s: %v; expected exit code %d\n%s", line, err, expected, output)
+		}
+	}
+	expectExitCode(cliutil.ExitSuccess, "put . family")
+	for _, line := range []string{
+		"put one.jpg two.jpg", "put one.jpg family/.", "put one.jpg family//one.jpg", "put scans family/../scans",
+		"mv family/one.jpg family/./", "mv -r family/scans family/scans/old", "mv -r family/scans family",
+	} {
+		expectExitCode(cliutil.ExitUsage, line)
+	}
+	if buckets := mustSucceed(c.client.ListBuckets(t.Context()))(t); len(buckets) != 1 {
+		t.Errorf("the buckets are %v; expected only family", buckets)
+	}
+	output := t.TempDir()
+	c.expectSummary(cliutil.ExitSuccess, [4]int{3, 0, 0, 0}, "get", "family", output)
+	c.expectTree(output, files)
+	expectExitCode(cliutil.ExitSuccess, "put one.jpg s3://two.jpg")
+	expectExitCode(cliutil.ExitSuccess, "put scans scans")
+}
+
+func TestPutWithResendRestoresLostCopies(t *testing.T) {
+	c := startCluster(t, configureSmallCluster)
+	files := map[string]string{"note": "text"}
+	source, peers := c.writeTree(files), c.listNodes(localcluster.RolePeer)
+	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", source, "family")
+	c.forNodes(c.WipeNode, peers...)
+	c.forNodes(c.StartNode, peers...)
+	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 1, 0, 0}, "put", source, "family")
+	c.waitUntil(func() error {
+		return c.newClientCommand("put", "--resend", filepath.Join(source, "note"), "family/").Run()
+	})
+	output := t.TempDir()
+	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "get", "family", output)
+	c.expectTree(output, files)
+	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", "--resend", source, "family")
+	c.runClient(cliutil.ExitConflict, "put", "--resend", filepath.Join(c.writeTree(map[string]string{"note": "other"}), "note"), "family/")
+}

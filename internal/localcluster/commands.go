@@ -94,8 +94,8 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		"--name=" + spec.Name,
 		"--time-zone=" + timeZone,
 		"--isp=" + spec.Network,
-		fmt.Sprintf("--quota=%d", spec.QuotaBytes),
-		fmt.Sprintf("--uplink=%d", spec.UplinkBytesPerSecond),
+		fmt.Sprintf("--quota=%dB", spec.QuotaBytes),
+		fmt.Sprintf("--uplink=%dB/s", spec.UplinkBytesPerSecond),
 	}
 	if c.options.PeerDelay > 0 {
 		flags = append(flags, "--send-delay="+c.options.PeerDelay.String())

@@ -41,6 +41,8 @@ type Options struct {
 	Parallelism int
 	// Overwrite allows replacing different content.
 	Overwrite bool
+	// Resend uploads a file also when its name already has the content, which replaces lost copies.
+	Resend bool
 	// Log receives progress and problems: bars if it is a terminal, and otherwise lines.
 	Log io.Writer
 	// IsQuiet omits the progress.

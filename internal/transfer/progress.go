@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -85,12 +84,9 @@ func (p *progress) updateTotalBar() { p.totalBar.SetCurrent(p.bytes.Load() + p.f
 
 func (p *progress) formatState() string {
 	bytes := p.bytes.Load()
-	return fmt.Sprintf("%d of %d files, %s of %s, %s/s", p.finishedCount.Load(), p.taskCount, FormatBytes(bytes), FormatBytes(p.totalBytes),
-		FormatBytes(int64(float64(bytes)/max(time.Since(p.startedAt).Seconds(), 0.001))))
+	return fmt.Sprintf("%d of %d files, %s of %s, %s/s", p.finishedCount.Load(), p.taskCount, cliutil.FormatBytes(bytes), cliutil.FormatBytes(p.totalBytes),
+		cliutil.FormatBytes(int64(float64(bytes)/max(time.Since(p.startedAt).Seconds(), 0.001))))
 }
-
-// FormatBytes returns a size such as "1.5 GB".
-func FormatBytes(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
 
 // trackTask returns the functions through which a task reports its bytes so far, and its end.
 func (p *progress) trackTask(task Task) (onProgress func(int64), finish func(hasSucceeded bool)) {

@@ -60,10 +60,10 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 
 func (b *Batch) makeMarkerTask(directory string, name client.Name, storedHash string) Task {
 	return Task{Path: directory, Run: func(ctx context.Context, _ func(int64)) (isUnchanged bool, err error) {
-		if storedHash == "" {
+		if isUnchanged = storedHash != "" && !b.options.Resend; !isUnchanged {
 			_, err = b.archive.PutObject(ctx, name, strings.NewReader(""), 0, client.PutOptions{ContentType: "application/x-directory"})
 		}
-		return storedHash != "", err
+		return isUnchanged, err
 	}}
 }
 
@@ -107,9 +107,9 @@ func (b *Batch) uploadFile(ctx context.Context, file *os.File, name client.Name,
 		err = checkUnmodified(file, info)
 	}
 	switch {
-	case err != nil || hash == storedHash:
+	case err != nil || (hash == storedHash && !b.options.Resend):
 		return object, err == nil, err
-	case storedHash != "" && !b.options.Overwrite:
+	case storedHash != "" && hash != storedHash && !b.options.Overwrite:
 		return object, false, ExplainConflict(newConflictError("%v exists with different content", name))
 	}
 	object, err = b.archive.PutObject(ctx, name, file, info.Size(), client.PutOptions{
