@@ -54,6 +54,9 @@ func (f *ClusterFile) Save(path string) error {
 }
 
 func (f *ClusterFile) validate(path string) error {
+	if f.Version == 0 {
+		return fmt.Errorf("cluster file %s has no version; expected the cluster-file.json that 'holdfast init' or 'holdfast cluster up' writes", path)
+	}
 	if f.Version != ClusterFileVersion {
 		return fmt.Errorf("cluster file %s has version %d; expected %d", path, f.Version, ClusterFileVersion)
 	}
