@@ -109,6 +109,11 @@ func TestReturningHolderIsKeptForGroupSpread(t *testing.T) {
 		if copies := s.listDiskCopies(file); s.countGroups(copies) != 3 || s.getStatus().OverLimitFiles != 1 {
 			s.t.Fatalf("copies are on %v and status is %v; expected three groups, and the excess to be reported", copies, s.getStatus())
 		}
+		report, err := s.leader.Load().CheckShard(s.t.Context(), &wire.CheckShardRequest{MaxFindings: 10})
+		s.require(err)
+		if report.ProblemCounts[wire.ProblemOverLimit] != 1 || len(report.Findings) != 1 || !slices.Equal(report.Findings[0].Problems, []string{wire.ProblemOverLimit}) {
+			s.t.Fatalf("fsck reports %v; expected one file whose only problem is %s", report, wire.ProblemOverLimit)
+		}
 	})
 }
 
