@@ -10,7 +10,17 @@ The starting design had gRPC between servers and left the peer link open. gRPC h
 server to client, so the peer link needed its own multiplexer even inside a gRPC stream. Given that multiplexer,
 gRPC would have been a second set of error codes, keepalives and limits, with a translation on every forwarded read.
 So servers use the link too, and a gateway forwards a request without decoding it. The cost: no streaming calls
-(watches are long polls) and no gRPC tooling. gRPC was not measured against this implementation.
+(watches are long polls) and no gRPC tooling.
+
+gRPC 1.85 was measured afterwards by `experiments/grpclink` (commit 9d1882b, removed in a56bc6c), with a raw codec, pooled buffers,
+16 MiB windows and 128 KiB write buffers. Sizes are log-normal with a mean of about 16 KiB, there are 64 callers, and both ends share 8 cores of a
+quiet machine. Ranges cover three runs. The stream's multiplexer has no priorities or cancellation, which favours it.
+
+| Transport | CPU per fetch, µs: 200 connections | One connection | p99 of fetches up to 1 KiB, ms | Idle end, KiB |
+| --- | --- | --- | --- | --- |
+| **Framed TLS** | 61–72 | 61–72 | 1.4–1.6 | 20 |
+| One gRPC stream | 79–83 | 89–93 | 3.6–3.7 | 101 |
+| Unary gRPC | 126–131 | 127–136 | 3.0–3.1 | 84–85 |
 
 ## Scheduling
 
@@ -56,7 +66,7 @@ Background traffic gets one turn in 17, because strict priority would stop repai
 
 In the first version, a 1 MiB fetch spent 39% of its CPU in AES-GCM, 30% in system calls, 13% in copies and 6% in
 zeroing the result. The first two are the limit with `crypto/tls` and ordinary sockets, so at most 1.45 times remains.
-One connection encrypts on one core and decrypts on one; more throughput between two servers needs more connections.
+One connection encrypts on one core and decrypts on one; more connections per pair [gained nothing](gateway-topology.md) with six gateways.
 
 ## Memory per idle connection
 

@@ -83,4 +83,4 @@ or joins a fetch. The races are then confined to locations:
 | Miss, 16 KiB | 133–138 µs | 94 |
 | Miss, 1.5 MB | 2.9–3.5 ms | 274 |
 
-A miss allocates twice its size, for the ciphertext and the plaintext. It has not been profiled.
+A miss allocates twice its size, for the ciphertext and the plaintext. [read-throughput.md](read-throughput.md) continues from here.

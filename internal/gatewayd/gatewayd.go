@@ -62,7 +62,9 @@ type Config struct {
 	Cluster            *identity.ClusterFile
 	// CacheBytes is the size of the content cache. Zero disables it.
 	CacheBytes int64
-	// PartitionCache caches each file on one gateway. See journal/gateway-topology.md.
+	// PartitionCache caches each file on one gateway. With six gateways it halves the bytes read from peers and costs a
+	// fifth of the throughput. It is off because the promise checker has not covered it; turn it on when uplinks are the
+	// limit. See journal/gateway-topology.md.
 	PartitionCache bool
 	MaxFileBytes   int64
 	PublicRead     bool

@@ -41,7 +41,9 @@ type Config struct {
 	SharedProcess bool
 	// SendDelay is link.Options.SendDelay for the links to gateways.
 	SendDelay time.Duration
-	// LinkCount is the number of gateways to link to. Values below 2 mean 2. See journal/gateway-topology.md.
+	// LinkCount is the number of gateways to link to. Values below 2 mean 2. Linking to all of six gateways gains 12 to
+	// 37% of read throughput, but then every gateway holds every peer. Raise it for a few gateways whose CPU is the limit.
+	// See journal/gateway-topology.md.
 	LinkCount int
 }
 
