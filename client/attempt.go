@@ -84,6 +84,11 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if err != nil {
 		return nil, err
 	}
+	// net/http follows a 301 or 302 with a GET, whose success says nothing about a change.
+	if final := response.Request; final != nil && final.Method != method {
+		_ = response.Body.Close()
+		return nil, permanentError{fmt.Errorf("gateway %s redirected a %s to %s; use that URL for the gateway", a.gateway, method, final.URL.Redacted())}
+	}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		return nil, parseError(response)

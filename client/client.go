@@ -4,7 +4,9 @@
 // GetObject, ListObjects). Hashes are verified in both directions.
 //
 // A Client spreads requests over its gateways. It retries on the next gateway after a connection failure, a 5xx
-// response, or a gateway that stops answering. Every operation is idempotent, so a retry is always safe.
+// response, or a gateway that stops answering. Every operation is idempotent, but a retried overwrite or delete can
+// undo another client's concurrent write of that name.
+//
 // A Client is safe for concurrent use.
 package client
 

@@ -125,14 +125,30 @@ func (c *Client) StatObject(ctx context.Context, name Name) (object Object, err 
 	return object, err
 }
 
-// GetObject writes an object's content to destination and verifies it. The content is that of the returned version,
-// even if the name is overwritten meanwhile. After an error, the caller must discard what was written.
+// GetObject writes an object's content to destination and verifies it. The content is that of the returned version.
+// After an error, the caller must discard what was written.
 func (c *Client) GetObject(ctx context.Context, name Name, destination io.Writer) (Object, error) {
 	object, err := c.StatObject(ctx, name)
 	if err == nil {
-		err = c.Download(ctx, object.File, nil, destination)
+		err = c.DownloadObject(ctx, object, nil, destination)
 	}
 	return object, err
+}
+
+// DownloadObject is Download for one version of an object. It fails with ErrConflict, not ErrNotFound, if an overwrite
+// has deleted that version. An object without a key is downloaded by its hash alone.
+func (c *Client) DownloadObject(ctx context.Context, object Object, received io.Reader, destination io.Writer) error {
+	err := c.Download(ctx, object.File, received, destination)
+	if !errors.Is(err, ErrNotFound) || object.Key == "" {
+		return err
+	}
+	switch current, statErr := c.StatObject(ctx, object.Name); {
+	case statErr != nil:
+		return statErr
+	case current.SHA256 != object.SHA256 || !current.StoredAt.Equal(object.StoredAt):
+		return fmt.Errorf("%w: %v was overwritten during its download; fetch it again", ErrConflict, object.Name)
+	}
+	return err
 }
 
 // DeleteObject removes a name, and its content unless something else refers to that. An unknown key is no error.

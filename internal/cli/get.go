@@ -88,7 +88,7 @@ func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []c
 
 func getFile(ctx context.Context, run *batchRun, object client.Object, outputPath string) (err error) {
 	if outputPath == standardStreamPath {
-		return getToStream(ctx, run.archive, object.File, run.command.OutOrStdout())
+		return getToStream(ctx, run.archive, object, run.command.OutOrStdout())
 	}
 	var isUnchanged bool
 	switch info, statErr := os.Stat(outputPath); {
@@ -100,7 +100,7 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 		return getDirectory(ctx, run, prefix, []client.Object{object}, outputPath)
 	case statErr == nil && !info.Mode().IsRegular():
 		// A rename would remove the device or pipe.
-		err = getToDevice(ctx, run.archive, object.File, outputPath)
+		err = getToDevice(ctx, run.archive, object, outputPath)
 	default:
 		isUnchanged, err = run.batch.DownloadFile(ctx, object, outputPath)
 	}
@@ -113,18 +113,18 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 	return cliutil.PrintResult(run.command, fileResult{object, outputPath, isUnchanged}, "")
 }
 
-func getToDevice(ctx context.Context, archive *client.Client, file client.File, path string) error {
+func getToDevice(ctx context.Context, archive *client.Client, object client.Object, path string) error {
 	output, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	return getToStream(ctx, archive, file, output)
+	return getToStream(ctx, archive, object, output)
 }
 
-func getToStream(ctx context.Context, archive *client.Client, file client.File, output io.Writer) error {
+func getToStream(ctx context.Context, archive *client.Client, object client.Object, output io.Writer) error {
 	return withSpoolFile(func(spool *os.File) error {
-		if err := archive.Download(ctx, file, nil, spool); err != nil {
+		if err := archive.DownloadObject(ctx, object, nil, spool); err != nil {
 			return err
 		}
 		if _, err := spool.Seek(0, io.SeekStart); err != nil {

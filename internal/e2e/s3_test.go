@@ -86,7 +86,7 @@ func getS3ErrorCode(_ any, err error) string {
 func expectS3Value[Value comparable](t *testing.T, label string, actual, expected Value) {
 	t.Helper()
 	if actual != expected {
-		t.Errorf("%s is %.300v; expected %.300v", label, actual, expected)
+		t.Errorf("%s is %.300s; expected %.300s", label, fmt.Sprint(actual), fmt.Sprint(expected))
 	}
 }
 

@@ -73,7 +73,7 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 		if receivedBytes > 0 {
 			received = io.NewSectionReader(partial, 0, receivedBytes)
 		}
-		if err = cmp.Or(b.archive.Download(ctx, object.File, received, output), output.waitForSync()); err == nil {
+		if err = cmp.Or(b.archive.DownloadObject(ctx, object, received, output), output.waitForSync()); err == nil {
 			err = partial.Sync()
 		}
 		if err = cmp.Or(err, partial.Close()); err == nil {
