@@ -24,7 +24,7 @@ const (
 	maxHolderAttempts   = 3
 
 	// A fetch accepts this much extra expected time to avoid one of the most stable peers; see journal/main-job.md.
-	detourSeconds        = 0.04
+	detourSeconds        = 0.005
 	detourSecondsPerByte = 0.1e-6
 )
 

@@ -30,17 +30,18 @@ const (
 const (
 	// slowReadLatency is the latency from which the lab asks whether a read's file had a reachable holder.
 	slowReadLatency = 500 * time.Millisecond
-	// A period is measured from its start. Its fault begins and is undone at these shares of it.
+	// Each fault has an equal part of the window. It begins and is undone at these shares of that part.
 	faultStartShare, faultEndShare = 0.1, 0.6
 	leaderQueryTimeout             = 2 * time.Second
 )
 
 var faultNames = []string{FaultNone, FaultPausePeers, FaultKillLeader, FaultKillGateway}
 
-// FaultReport covers the reads that were scheduled during one fault and the recovery from it.
+// FaultReport covers the reads that were scheduled during one fault, or during the recovery from it.
 type FaultReport struct {
-	Fault     string `json:"fault"`
-	NodeCount int    `json:"nodes"`
+	Fault      string `json:"fault"`
+	IsRecovery bool   `json:"recovery"`
+	NodeCount  int    `json:"nodes"`
 	// UnreachableCount counts the failed or slow reads of files whose holders were all offline or paused. The other
 	// fields omit them.
 	UnreachableCount int     `json:"reads_without_holder"`
@@ -52,18 +53,23 @@ type FaultReport struct {
 }
 
 func (r *FaultReport) writeSummary(writer io.Writer) error {
-	_, err := fmt.Fprintf(writer, "%-20s%d nodes; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder\n",
-		"Fault "+r.Fault, r.NodeCount, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
+	label, subject := "Fault "+r.Fault, fmt.Sprintf("%d nodes", r.NodeCount)
+	if r.IsRecovery {
+		label, subject = "", "recovery"
+	}
+	_, err := fmt.Fprintf(writer, "%-20s%s; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder\n",
+		label, subject, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
 	return err
 }
 
-// faultPeriod records one fault and its reads.
+// faultPeriod records the reads during one fault, or during the recovery from it.
 type faultPeriod struct {
-	fault     string
+	fault      string
+	isRecovery bool
+	// nodeNames has the nodes that are paused or killed.
 	nodeNames []string
 	// runningPeers has the peers that ran at the fault's start or end.
 	runningPeers map[string]bool
-	undoTime     time.Time
 	startTime    time.Time
 
 	mutex     sync.Mutex
@@ -71,7 +77,7 @@ type faultPeriod struct {
 	slowReads []load.ReadResult
 }
 
-// faultInjector divides the window into equal periods, with one fault in each.
+// faultInjector injects faults in turn. Its periods alternate between faults and recoveries.
 type faultInjector struct {
 	running *replay.Replay
 	random  *rand.Rand
@@ -83,7 +89,9 @@ type faultInjector struct {
 func newFaultInjector(running *replay.Replay, faults []string, seed uint64) *faultInjector {
 	injector := &faultInjector{running: running, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, fault := range faults {
-		injector.periods = append(injector.periods, &faultPeriod{fault: fault, runningPeers: map[string]bool{}})
+		runningPeers := map[string]bool{}
+		injector.periods = append(injector.periods,
+			&faultPeriod{fault: fault, runningPeers: runningPeers}, &faultPeriod{fault: fault, isRecovery: true, runningPeers: runningPeers})
 	}
 	return injector
 }
@@ -108,16 +116,15 @@ func (p *faultPeriod) recordRead(read load.ReadResult) {
 }
 
 func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration) error {
-	start := time.Now()
-	waitUntil := func(periodCount float64) error {
-		return sleepFor(ctx, time.Until(start.Add(time.Duration(periodCount*float64(duration)/float64(len(f.periods))))))
+	start, faultCount := time.Now(), len(f.periods)/2
+	waitUntil := func(partCount float64) error {
+		return sleepFor(ctx, time.Until(start.Add(time.Duration(partCount*float64(duration)/float64(faultCount)))))
 	}
-	for index, period := range f.periods {
+	for index := range faultCount {
 		if err := waitUntil(float64(index)); err != nil {
 			return err
 		}
-		period.startTime = time.Now()
-		f.startedCount.Add(1)
+		period := f.startNextPeriod()
 		if err := waitUntil(float64(index) + faultStartShare); err != nil {
 			return err
 		}
@@ -128,13 +135,20 @@ func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration
 		if err == nil {
 			f.addRunningPeers(period)
 			err = applyToNodes(period.nodeNames, undo)
-			period.undoTime = time.Now()
+			f.startNextPeriod()
 		}
 		if err != nil {
 			return fmt.Errorf("fault %s: %w", period.fault, err)
 		}
 	}
 	return nil
+}
+
+func (f *faultInjector) startNextPeriod() *faultPeriod {
+	period := f.periods[f.startedCount.Load()]
+	period.startTime = time.Now()
+	f.startedCount.Add(1)
+	return period
 }
 
 func (f *faultInjector) addRunningPeers(period *faultPeriod) {
@@ -183,7 +197,7 @@ func applyToNodes(names []string, apply func(name string) error) error {
 // buildReport decides reachability from the replay's own record of running peers. A file whose holders cannot be
 // listed counts as reachable.
 func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]storedCopy, error)) FaultReport {
-	report, copiesByHash := FaultReport{Fault: p.fault, NodeCount: len(p.nodeNames)}, map[[32]byte][]storedCopy{}
+	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte][]storedCopy{}
 	for _, read := range p.slowReads {
 		copies, isKnown := copiesByHash[read.Hash]
 		if !isKnown {
@@ -191,7 +205,7 @@ func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]storedCopy, 
 			copiesByHash[read.Hash] = copies
 		}
 		isReachable := len(copies) == 0 || slices.ContainsFunc(copies, func(stored storedCopy) bool {
-			return p.runningPeers[stored.Peer] && (read.ScheduledTime.After(p.undoTime) || !slices.Contains(p.nodeNames, stored.Peer))
+			return p.runningPeers[stored.Peer] && !slices.Contains(p.nodeNames, stored.Peer)
 		})
 		if !isReachable {
 			report.UnreachableCount++
