@@ -10,6 +10,9 @@ import (
 )
 
 func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) Result {
+	if expected := request.ExpectedVersion; expected != 0 && expected != t.directory.Version {
+		return reject(link.CodeAborted, "the directory has version %d; expected %d", t.directory.Version, expected)
+	}
 	next := proto.CloneOf(t.directory)
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
 	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)

@@ -133,6 +133,9 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 		file.State = catalogpb.FileRecord_STATE_COMMITTED
 		volume.Pending, volume.Live = volume.Pending.Subtract(generation), volume.Live.Union(generation)
 		volume.addBytes(file.SealedSize, 1)
+	} else if len(command.Reference) == 0 {
+		// A delete that timed out before this upload must not take effect after it.
+		file.ReferenceVersion++
 	}
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
@@ -181,7 +184,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 			return Result{}
 		}
 		if expected.ReferenceVersion != file.ReferenceVersion {
-			return reject(link.CodeAborted, "the file's names changed since version %d", expected.ReferenceVersion)
+			return reject(link.CodeAborted, "the file was uploaded again or its names changed since version %d", expected.ReferenceVersion)
 		}
 	}
 	if len(command.Reference) == 0 {

@@ -108,7 +108,12 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 	for generation := range stored.All() {
 		t.meta.WrittenBytes += t.readManifestEntry(volume.ID, generation).SealedSize
 	}
-	holder.clearMissing(stored.Union(listed.Subtract(holder.Corrupt)))
+	holder.clearMissing(stored.Union(listed.Subtract(holder.Corrupt)).Subtract(holder.Unremoved))
+	if holder.State == HolderExpired {
+		// An order can arrive at any later time, so the decision is final.
+		evicted := seqset.Set(update.Evicted).Intersect(volume.Live)
+		holder.Missing, holder.Unremoved = holder.Missing.Union(evicted), holder.Unremoved.Union(evicted)
+	}
 	corrupt := seqset.Set(update.Corrupt).Intersect(volume.Live)
 	holder.Missing = holder.Missing.Union(seqset.Set(update.Lost).Intersect(volume.Live)).Union(corrupt)
 	holder.Corrupt = holder.Corrupt.Union(corrupt)

@@ -117,10 +117,11 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	switch {
 	case wire.GetReferenceTime(change.OperationId) < t.readAbortTime():
 		result.Status = wire.NameResult_STATUS_EXPIRED
-	case t.read(outcomeKey, result):
+	case t.read(outcomeKey, result) && (result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE || change.Attempt <= result.RefusedAttempt):
 	case t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
-		// The gateway may update this shard's copy of the bucket and repeat the command.
-		result.Status = wire.NameResult_STATUS_BUCKET_INACTIVE
+		// The gateway may update this shard's copy of the bucket and send the next attempt.
+		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_BUCKET_INACTIVE, change.Attempt
+		t.write(outcomeKey, result)
 	default:
 		if result.Status = t.changeName(change, result); result.Status != wire.NameResult_STATUS_OK {
 			t.releaseReference(change.Object, result)

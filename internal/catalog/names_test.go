@@ -41,6 +41,7 @@ func TestLateNameCommandsTakeNoEffect(t *testing.T) {
 	shard.setBucket(1, wire.BucketRecord_STATE_ACTIVE)
 	expectOutcome(put, wire.NameResult_STATUS_BUCKET_INACTIVE, 0)
 	shard.setBucket(3, wire.BucketRecord_STATE_ACTIVE)
+	put.GetChangeName().Attempt++
 	expectOutcome(put, wire.NameResult_STATUS_OK, 1)
 	if status := shard.setBucket(4, wire.BucketRecord_STATE_DELETING).Status; status != wire.NameResult_STATUS_BUCKET_NOT_EMPTY {
 		t.Fatalf("deactivating a bucket with an object gives %v", status)

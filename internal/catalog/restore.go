@@ -112,7 +112,9 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 	// Content that may have been acknowledged after the backup must not return to this volume: a peer would replace its
 	// copy with the new generation, and remove that if the upload were aborted.
 	released := volume.Pending
-	for _, holder := range volume.Holders {
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		holder.Unremoved = holder.Unremoved.Subtract(volume.Live) // An evicted copy may be needed by now.
 		released = released.Union(holder.Unremoved)
 	}
 	for generation := range released.All() {

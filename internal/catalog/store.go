@@ -6,7 +6,8 @@
 //   - Content belongs to one volume for as long as a counted holder may have a copy of it.
 //   - A volume has at most the copy limit of counted holders. With the first invariant, that bounds each file's copies.
 //   - A file is committed only with three distinct active holders that have synced it.
-//   - A generation is ordered removed only after it was deleted or aborted, and is never live again.
+//   - A generation is ordered removed from a counted holder only after it was deleted or aborted, and is never live again.
+//   - A copy that was ordered removed does not count again before the peer has confirmed the order.
 //
 // Load, Apply and Publish run on one goroutine. Every other method is safe for concurrent use, and the values that
 // they return are immutable.

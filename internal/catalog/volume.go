@@ -35,7 +35,8 @@ type Holder struct {
 	Owed seqset.Set
 	// Corrupt is the part of Missing that failed verification. Only a new write clears it, not the peer's inventory.
 	Corrupt seqset.Set
-	// Unremoved is the dead generations whose removal the peer has not confirmed.
+	// Unremoved is the generations whose removal the peer has not confirmed: dead ones, and an expired holder's evicted
+	// copies of live ones.
 	Unremoved seqset.Set
 }
 

@@ -67,7 +67,7 @@ func Bootstrap(
 	client := New(Options{Pool: pool, CoordinatorAddresses: addresses})
 	defer client.Close()
 	request := &wire.UpdateDirectoryRequest{AddCredential: credential}
-	if _, err := wire.UpdateDirectory.Call(ctx, client.GetLeader(wire.RootGroup), request); err != nil {
+	if _, err := UpdateDirectory(ctx, client.GetLeader(wire.RootGroup), request); err != nil {
 		return fmt.Errorf("add the credential to the resumed cluster: %w", err)
 	}
 	return nil

@@ -123,6 +123,9 @@ func (m *mockCoordinator) updateDirectory(_ context.Context, request *wire.Updat
 		return nil, err
 	}
 	directory := proto.CloneOf(m.directory.Load())
+	if request.ExpectedVersion != directory.Version {
+		return directory, nil
+	}
 	directory.Version++
 	directory.Credentials = append(directory.Credentials, request.AddCredential)
 	m.cluster.setDirectory(directory)

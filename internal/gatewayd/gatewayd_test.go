@@ -81,6 +81,9 @@ func newFakeCoordinator(directory *atomic.Pointer[wire.Directory]) *link.Mux {
 	})
 	wire.UpdateDirectory.Handle(mux, func(_ context.Context, request *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
 		updated := proto.CloneOf(directory.Load())
+		if request.ExpectedVersion != updated.Version {
+			return updated, nil
+		}
 		updated.Version++
 		updated.GatewayAddresses = []string{request.AddGateway}
 		directory.Store(updated)

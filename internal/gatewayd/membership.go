@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (d *daemon) registerGateway(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 	defer cancel()
 	request := &wire.UpdateDirectoryRequest{AddGateway: d.config.AdvertiseAddress}
-	_, err := wire.UpdateDirectory.Call(ctx, d.cluster.GetLeader(wire.RootGroup), request)
+	_, err := clusterclient.UpdateDirectory(ctx, d.cluster.GetLeader(wire.RootGroup), request)
 	return err
 }
 

@@ -202,7 +202,8 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	if change.OperationId = change.Object.GetReference(); change.Object == nil {
 		change.OperationId = wire.NewReference(shard.index, time.Now())
 	}
-	for range maxAttempts {
+	for attempt := range uint32(maxAttempts) {
+		change.Attempt = attempt
 		result, err := shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 		if err != nil {
 			return nil, err

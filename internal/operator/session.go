@@ -80,7 +80,7 @@ func (s *Session) UpdateDirectory(ctx context.Context, request *wire.UpdateDirec
 	if _, err := s.GetDirectory(ctx); err != nil {
 		return nil, err
 	}
-	return wire.UpdateDirectory.Call(ctx, s.getLeader(wire.RootGroup), request)
+	return clusterclient.UpdateDirectory(ctx, s.getLeader(wire.RootGroup), request)
 }
 
 // GetCurrentDirectory returns the directory of the root group's leader.

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 		case holder.Dropping:
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
 		case !holder.Unremoved.IsEmpty():
-			plan.orders = append(plan.orders, cleanupStep{m.removeDeadFiles, holder})
+			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
 		}
 		switch {
 		case !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring:
@@ -146,14 +147,17 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 
-func (l *Leader) removeDeadFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	files, generations, err := l.readManifest(volume.ID, holder.Unremoved, maxRemovalFiles, unlimitedBytes)
+// removeFiles orders a holder to remove its dead generations or, when it has none, its evicted copies.
+func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	dead := holder.Unremoved.Subtract(volume.Live)
+	files, generations, err := l.readManifest(volume.ID, cmp.Or(dead, holder.Unremoved), maxRemovalFiles, unlimitedBytes)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volume.ID, Files: files}); err != nil {
+	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: dead.IsEmpty()}
+	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), request); err != nil {
 		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w", len(files), volume.ID, holder.PeerID, err)
 	}
 	return l.updateHolder(ctx, &catalogpb.CopyUpdate{

@@ -43,7 +43,7 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		droppable, isWholeHolder := l.listDroppable(volume, holder)
 		switch unverified := droppable.Subtract(*verified); {
 		case hasSlot && !holder.Unremoved.IsEmpty():
-			err = l.removeDeadFiles(ctx, volume, holder)
+			err = l.removeFiles(ctx, volume, holder)
 		case hasSlot:
 			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_READMIT)
 		case !unverified.IsEmpty():
@@ -53,7 +53,7 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		case isWholeHolder:
 			err = l.changeHolder(ctx, volume, placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
 		case !droppable.IsEmpty():
-			err = l.evictFiles(ctx, volume, holder, droppable)
+			err = l.updateHolder(ctx, &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: holder.PeerID, Placement: placement, Evicted: []byte(droppable)})
 		default:
 			return fmt.Errorf("the other holders of some files of volume %016x are offline or span fewer than %d churn groups",
 				volumeID, wire.AcknowledgementGroups)
@@ -80,24 +80,6 @@ func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (
 		return volume.ListCopies(other)
 	})
 	return safe.Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
-}
-
-// evictFiles drops some of a holder's copies. The catalog stops relying on them first; if the order is then lost, the
-// holder's next inventory lists them again.
-func (l *Leader) evictFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set) error {
-	files, batch, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
-	if err != nil {
-		return err
-	}
-	update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Lost: []byte(batch)}
-	if err := l.updateHolder(ctx, update); err != nil {
-		return err
-	}
-	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: true})
-	// The record is wrong if the order failed, or if a concurrent inventory restored the copies.
-	return errors.Join(err, l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}))
 }
 
 // listOnlineCopies returns the files that an online, active holder has.

@@ -46,8 +46,18 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 			peer.inventoryVersion++
 		}, s.listReadableCopies(needy)[0])
 		time.Sleep(policyHour)
+
+		// An order without an answer may still arrive, so its copies must not count meanwhile.
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, returning)
 		s.setOnline(true, returning)
 		time.Sleep(policyHour)
+		for _, file := range files {
+			if hasFile := s.leader.Load().Shard.GetVolume(file.volumeID).FindPeer(returning).HasFile(file.generation); hasFile != (file == needy) {
+				s.t.Fatalf("peer %d's copy of generation %d counts: %v; expected only generation %d to count", returning, file.generation, hasFile, needy.generation)
+			}
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
+		time.Sleep(2 * policyHour)
 		for _, file := range files {
 			if copies := s.listDiskCopies(file); len(copies) != 3 || slices.Contains(copies, returning) != (file == needy) {
 				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep only generation %d", file.generation, copies, returning, needy.generation)

@@ -547,6 +547,8 @@ type UpdateDirectoryRequest struct {
 	RevokePeerId       uint64                 `protobuf:"fixed64,7,opt,name=revoke_peer_id,json=revokePeerId,proto3" json:"revoke_peer_id,omitempty"`
 	RevokeInvitationId uint64                 `protobuf:"fixed64,8,opt,name=revoke_invitation_id,json=revokeInvitationId,proto3" json:"revoke_invitation_id,omitempty"`
 	Clock              *Clock                 `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
+	// When not zero, the request fails with CodeAborted unless the directory has this version.
+	ExpectedVersion uint64 `protobuf:"varint,10,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// A removed coordinator whose replicas have moved. It leaves the root group.
 	ReleaseCoordinator string `protobuf:"bytes,40,opt,name=release_coordinator,json=releaseCoordinator,proto3" json:"release_coordinator,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -644,6 +646,13 @@ func (x *UpdateDirectoryRequest) GetClock() *Clock {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
 }
 
 func (x *UpdateDirectoryRequest) GetReleaseCoordinator() string {
@@ -883,7 +892,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdb\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x04\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -894,7 +903,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11remove_access_key\x18\x06 \x01(\tR\x0fremoveAccessKey\x12$\n" +
 	"\x0erevoke_peer_id\x18\a \x01(\x06R\frevokePeerId\x120\n" +
 	"\x14revoke_invitation_id\x18\b \x01(\x06R\x12revokeInvitationId\x12*\n" +
-	"\x05clock\x18\t \x01(\v2\x14.holdfast.wire.ClockR\x05clock\x12/\n" +
+	"\x05clock\x18\t \x01(\v2\x14.holdfast.wire.ClockR\x05clock\x12)\n" +
+	"\x10expected_version\x18\n" +
+	" \x01(\x04R\x0fexpectedVersion\x12/\n" +
 	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\"\xd7\x01\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tpolicy_ms\x18\x01 \x01(\x03R\bpolicyMs\x12/\n" +

@@ -898,14 +898,16 @@ type ChangeName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  ChangeName_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.wire.ChangeName_Kind" json:"kind,omitempty"`
 	// A reference that is new for each change. It equals object.reference where there is an object.
-	OperationId   []byte           `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Bucket        string           `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string           `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	UploadId      string           `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartNumber    uint32           `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	Object        *ObjectRecord    `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`
-	Upload        *MultipartRecord `protobuf:"bytes,8,opt,name=upload,proto3" json:"upload,omitempty"`
-	Condition     *NameCondition   `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
+	OperationId []byte           `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Bucket      string           `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key         string           `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	UploadId    string           `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber  uint32           `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	Object      *ObjectRecord    `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`
+	Upload      *MultipartRecord `protobuf:"bytes,8,opt,name=upload,proto3" json:"upload,omitempty"`
+	Condition   *NameCondition   `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Increases when the gateway repeats the change after STATUS_BUCKET_INACTIVE. Lower attempts stay refused.
+	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *ChangeName) GetCondition() *NameCondition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *ChangeName) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 // NameCondition restricts a put or delete to a state of the current object.
@@ -1191,9 +1200,11 @@ type NameResult struct {
 	// The reference of a deleted object, or the result of AbortReferences.
 	References []*FileReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
 	// True when the change added to NAME_TABLE_RELEASED.
-	HasReleased   bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
+	// The latest attempt that was refused with STATUS_BUCKET_INACTIVE.
+	RefusedAttempt uint32 `protobuf:"varint,5,opt,name=refused_attempt,json=refusedAttempt,proto3" json:"refused_attempt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
@@ -1252,6 +1263,13 @@ func (x *NameResult) GetHasReleased() bool {
 		return x.HasReleased
 	}
 	return false
+}
+
+func (x *NameResult) GetRefusedAttempt() uint32 {
+	if x != nil {
+		return x.RefusedAttempt
+	}
+	return 0
 }
 
 type ApplyNameRequest struct {
@@ -1606,7 +1624,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\acommand\"X\n" +
 	"\tSetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
-	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\"\xf3\x03\n" +
+	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\"\x8d\x04\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -1618,7 +1636,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"partNumber\x123\n" +
 	"\x06object\x18\a \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x126\n" +
 	"\x06upload\x18\b \x01(\v2\x1e.holdfast.wire.MultipartRecordR\x06upload\x12:\n" +
-	"\tcondition\x18\t \x01(\v2\x1c.holdfast.wire.NameConditionR\tcondition\"}\n" +
+	"\tcondition\x18\t \x01(\v2\x1c.holdfast.wire.NameConditionR\tcondition\x12\x18\n" +
+	"\aattempt\x18\n" +
+	" \x01(\rR\aattempt\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -1639,7 +1659,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xa0\x03\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xc9\x03\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -1647,7 +1667,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
 	"references\x12!\n" +
-	"\fhas_released\x18\x04 \x01(\bR\vhasReleased\"\xc1\x01\n" +
+	"\fhas_released\x18\x04 \x01(\bR\vhasReleased\x12'\n" +
+	"\x0frefused_attempt\x18\x05 \x01(\rR\x0erefusedAttempt\"\xc1\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +

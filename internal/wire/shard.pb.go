@@ -248,7 +248,7 @@ type FileVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Increases when the file gains or loses a name.
+	// Increases when the file is uploaded again, or gains or loses a name.
 	ReferenceVersion uint64 `protobuf:"varint,3,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -894,7 +894,7 @@ type DeleteFileRequest struct {
 	FileId    []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Reference []byte                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Required by a delete by hash, from a linearizable lookup. A duplicate of the request can arrive long after the
-	// delete was answered, and must not remove a later upload. It fails with CodeAborted if only the names changed.
+	// delete was answered, and must not remove a later upload. It fails with CodeAborted if only reference_version differs.
 	Expected      *FileVersion `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -283,7 +283,7 @@ type FileRecord struct {
 	SealedSize         int64                  `protobuf:"varint,4,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	HasHashReference   bool                   `protobuf:"varint,5,opt,name=has_hash_reference,json=hasHashReference,proto3" json:"has_hash_reference,omitempty"`
 	NameReferenceCount uint64                 `protobuf:"varint,6,opt,name=name_reference_count,json=nameReferenceCount,proto3" json:"name_reference_count,omitempty"`
-	// Increases when name_reference_count changes.
+	// Increases when the file is uploaded by hash again, and when name_reference_count changes.
 	ReferenceVersion uint64 `protobuf:"varint,7,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// The epoch in which the last reference was removed, so that recovery does not bring the content back.
 	DeletedEpoch  uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
@@ -1260,7 +1260,9 @@ type CopyUpdate struct {
 	// Removal confirmed by the peer.
 	Removed []byte `protobuf:"bytes,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Initial copies that will not be delivered.
-	Cancelled     []byte `protobuf:"bytes,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled []byte `protobuf:"bytes,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Surplus copies that an expired holder is to remove. It applies to no other holder.
+	Evicted       []byte `protobuf:"bytes,10,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1356,13 @@ func (x *CopyUpdate) GetRemoved() []byte {
 func (x *CopyUpdate) GetCancelled() []byte {
 	if x != nil {
 		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *CopyUpdate) GetEvicted() []byte {
+	if x != nil {
+		return x.Evicted
 	}
 	return nil
 }
@@ -1701,7 +1710,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
-	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xf6\x01\n" +
+	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\x90\x02\n" +
 	"\n" +
 	"CopyUpdate\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
@@ -1712,7 +1721,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x04lost\x18\x06 \x01(\fR\x04lost\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x18\n" +
 	"\aremoved\x18\b \x01(\fR\aremoved\x12\x1c\n" +
-	"\tcancelled\x18\t \x01(\fR\tcancelled\"\xe1\x01\n" +
+	"\tcancelled\x18\t \x01(\fR\tcancelled\x12\x18\n" +
+	"\aevicted\x18\n" +
+	" \x01(\fR\aevicted\"\xe1\x01\n" +
 	"\bRootMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
