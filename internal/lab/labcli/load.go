@@ -86,6 +86,7 @@ Exits with status 1 after a violation: wrong or truncated bytes, 404 for an ackn
 	addSliceFlags(flags, &options.Slice, &options.StartTime, "files and rates")
 	flags.Float64Var(&options.SizeScale, "size-scale", 1, "factor by which files are smaller than those whose read deadlines apply")
 	flags.DurationVar(&options.HealthInterval, "health-interval", 0, "time between health checks that take failed gateways out of rotation; 0 disables them")
+	flags.BoolVar(&options.BalancesLoad, "least-busy", false, "send each request to the gateway with the fewest in flight, instead of to each in turn")
 	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
 	flags.StringVar(&phases.populationPath, "population", "", "file that keeps the uploaded files between runs; when it exists, nothing is preloaded")
 	flags.BoolVar(&phases.runsAudit, "audit", false, "read every acknowledged file after the run")

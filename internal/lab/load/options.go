@@ -55,6 +55,8 @@ type Options struct {
 	StartTime time.Time `json:"-"`
 	// HealthInterval, unless zero, is the time between health checks during Run and Audit. Gateways that fail one get no requests.
 	HealthInterval time.Duration `json:"-"`
+	// BalancesLoad sends each request to the gateway with the fewest in flight, instead of to each in turn.
+	BalancesLoad bool `json:"-"`
 	// BulkConcurrency is the number of concurrent requests of Preload and Audit.
 	BulkConcurrency int `json:"-"`
 	// Seed determines sizes, arrival times and popularity, but not content.

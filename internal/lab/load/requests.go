@@ -44,6 +44,9 @@ type outcome struct {
 // isFinal reports whether an error is the gateway's answer rather than a connection failure.
 func (g *Generator) sendWithRetry(r *request, deadline time.Time, isFinal func(*gatewayPool, error) bool) (retried bool, err error) {
 	first, pools := g.requestCount.Add(1), *g.healthyPools.Load()
+	if g.options.BalancesLoad {
+		first = findLeastBusy(pools, first)
+	}
 	for attempt := range uint64(2) {
 		pool := pools[(first+attempt)%uint64(len(pools))]
 		err = pool.sendRequest(r, deadline)
@@ -53,6 +56,18 @@ func (g *Generator) sendWithRetry(r *request, deadline time.Time, isFinal func(*
 		pool.closeIdleConnections()
 	}
 	return true, err
+}
+
+// findLeastBusy returns the index of the pool with the fewest requests in flight. Ties go to the first one from start.
+func findLeastBusy(pools []*gatewayPool, start uint64) uint64 {
+	count := uint64(len(pools))
+	best := start % count
+	for offset := range count {
+		if index := (start + offset) % count; pools[index].inFlightCount.Load() < pools[best].inFlightCount.Load() {
+			best = index
+		}
+	}
+	return best
 }
 
 func classifyFailure(err error, deadline time.Time, status int, body []byte) (cause, detail string) {

@@ -97,3 +97,13 @@ func TestRunRefusesPastStartTime(t *testing.T) {
 		t.Errorf("error is %v; expected a refusal of the start time", err)
 	}
 }
+
+func TestFindLeastBusyRotatesOverTies(t *testing.T) {
+	pools := []*gatewayPool{{}, {}, {}}
+	pools[1].inFlightCount.Store(2)
+	for start, expected := range []uint64{0, 2, 2, 0} {
+		if index := findLeastBusy(pools, uint64(start)); index != expected {
+			t.Errorf("start %d selected pool %d; expected %d", start, index, expected)
+		}
+	}
+}

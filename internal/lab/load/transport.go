@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,7 +31,8 @@ type gatewayPool struct {
 	address string
 	useTLS  bool
 	// headerText is the end of the request line and the headers common to all requests.
-	headerText string
+	headerText    string
+	inFlightCount atomic.Int64
 
 	mutex sync.Mutex
 	idle  []*connection
@@ -111,6 +113,8 @@ func (p *gatewayPool) closeIdleConnections() {
 
 // sendRequest returns a transport error or the error of r.handleResponse.
 func (p *gatewayPool) sendRequest(r *request, deadline time.Time) error {
+	p.inFlightCount.Add(1)
+	defer p.inFlightCount.Add(-1)
 	conn, err := p.acquireConnection(deadline)
 	if err != nil {
 		return err
