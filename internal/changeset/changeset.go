@@ -3,7 +3,11 @@
 // A later value for a key replaces an earlier one, so memory is bounded by the number of keys.
 package changeset
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
 
 // Set holds the latest unconsumed value of each key.
 type Set[Key comparable, Value any] struct {
@@ -25,10 +29,7 @@ func (s *Set[Key, Value]) Put(key Key, value Value) {
 	}
 	s.values[key] = value
 	s.mutex.Unlock()
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(s.ready)
 }
 
 // Ready receives a value after Put.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (r retryingCaller) Call(ctx context.Context, request link.Request) (link.Re
 		if ctx.Err() == nil {
 			previousError = err
 		}
-		if !liveness.Sleep(ctx, bootstrapRetryInterval) {
+		if !syncutil.Sleep(ctx, bootstrapRetryInterval) {
 			return link.Response{}, errors.Join(previousError, ctx.Err())
 		}
 	}

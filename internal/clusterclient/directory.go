@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func (c *Client) watchCoordinator(ctx context.Context, address string, w *watche
 		}
 		c.recordWatchResult(ctx, w, directory, err)
 		if err != nil || directory.Epoch == request.Epoch && directory.Version == request.Version {
-			liveness.Sleep(ctx, watchRetryInterval)
+			syncutil.Sleep(ctx, watchRetryInterval)
 		}
 		previous = directory
 	}

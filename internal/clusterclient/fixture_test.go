@@ -14,8 +14,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/liveness"
 	"github.com/selwyn-commons/holdfast/internal/liveness/livenesstest"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -102,7 +102,7 @@ func (m *mockCoordinator) watchDirectory(ctx context.Context, request *wire.Watc
 		if directory == nil {
 			return nil, link.Errorf(link.CodeUnavailable, "not initialized")
 		}
-		if directory.Epoch != request.Epoch || directory.Version != request.Version || !liveness.Sleep(ctx, 5*time.Millisecond) {
+		if directory.Epoch != request.Epoch || directory.Version != request.Version || !syncutil.Sleep(ctx, 5*time.Millisecond) {
 			return directory, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -100,7 +101,7 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 		if unreachableRounds == maxUnreachableRounds {
 			return link.Response{}, link.Errorf(link.CodeUnavailable, "no member of group %d is reachable: %v", g.id, last.err)
 		}
-		if !liveness.Sleep(ctx, computeRetryDelay(round)) || g.client.ctx.Err() != nil {
+		if !syncutil.Sleep(ctx, computeRetryDelay(round)) || g.client.ctx.Err() != nil {
 			return link.Response{}, link.Errorf(link.CodeUnavailable, "no leader of group %d responded: %v", g.id, last.err)
 		}
 	}
@@ -201,7 +202,7 @@ func (g *group) runHedge(ctx context.Context, primary *member, request link.Requ
 				return last
 			}
 		}
-		if !liveness.Sleep(ctx, computeRetryDelay(round)) {
+		if !syncutil.Sleep(ctx, computeRetryDelay(round)) {
 			return result{err: ctx.Err()}
 		}
 	}

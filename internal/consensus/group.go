@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // MaxCommandBytes is the size of the largest command.
@@ -172,10 +173,7 @@ func (g *Group) submitRequest(ctx context.Context, queue *[]*request, command []
 	isFirst := len(*queue) == 1
 	g.queueMutex.Unlock()
 	if isFirst {
-		select {
-		case g.wakeup <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(g.wakeup)
 	}
 	if g.ctx.Err() != nil { // the loop may have drained the queue for the last time
 		return nil, g.newNotLeaderError("")

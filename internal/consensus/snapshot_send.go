@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -38,10 +39,7 @@ func (r *replica) startSnapshotTransfer(address string, term uint64) {
 		} else if r.ctx.Err() == nil {
 			r.logger.Warn("snapshot not sent", "member", address, "error", err)
 			status = raft.SnapshotFailure
-			select {
-			case <-time.After(snapshotRetryInterval):
-			case <-r.ctx.Done():
-			}
+			syncutil.Sleep(r.ctx, snapshotRetryInterval)
 		}
 		// An error here means that the replica has stopped.
 		_ = r.callInLoop(r.ctx, func(r *replica) error {

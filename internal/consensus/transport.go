@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // Method IDs 200 to 219 belong to this package. An incompatible change takes a new ID.
@@ -74,10 +75,7 @@ func (t *transport) send(address string, envelope *consensuspb.Envelope, message
 		return false
 	}
 	l.queue, l.queuedBytes = append(l.queue, outboundMessage{envelope, message, size}), l.queuedBytes+size
-	select {
-	case l.wakeup <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(l.wakeup)
 	return true
 }
 

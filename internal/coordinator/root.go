@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -122,11 +123,9 @@ func (c *coordinator) recordHistory(ctx context.Context, group *consensus.Group,
 			}})
 			return err
 		})
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, recordRetryDelay) {
 			return
-		case <-time.After(recordRetryDelay):
-			c.config.Logger.Warn("uptime history was not recorded", "error", err)
 		}
+		c.config.Logger.Warn("uptime history was not recorded", "error", err)
 	}
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/s3api"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -215,8 +216,5 @@ func serveHTTP(server *http.Server, listener net.Listener) (err error) {
 func (d *daemon) applyDirectory(directory *wire.Directory) {
 	d.keyring.SetDirectory(directory)
 	d.peers.SetDirectory(directory)
-	select {
-	case d.directoryChanges <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(d.directoryChanges)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -59,10 +60,8 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 	}
 	deadline := time.Now().Add(maxReadinessHeartbeats * directory.GetSettings().GetHeartbeatInterval())
 	for previousCount := 0; time.Now().Before(deadline); {
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, readinessInterval) {
 			return
-		case <-time.After(readinessInterval):
 		}
 		onlineCount := len(d.peers.ListOnlinePeers())
 		if onlineCount > 0 && onlineCount <= previousCount {

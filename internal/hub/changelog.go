@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -149,7 +149,7 @@ func (h *Hub) watchPresence(ctx context.Context, request *wire.WatchPresenceRequ
 		case <-ctx.Done():
 		}
 	}
-	if request.Incarnation != 0 && !liveness.Sleep(ctx, batchDelay) {
+	if request.Incarnation != 0 && !syncutil.Sleep(ctx, batchDelay) {
 		return nil, ctx.Err()
 	}
 	// A gateway that has just resumed must not repeat that it is settled.

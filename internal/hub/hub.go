@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -149,10 +150,7 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 	if previous == nil {
 		close(h.hasSettings)
 	}
-	select {
-	case h.settingsChanged <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(h.settingsChanged)
 
 	h.view.SetGateways(next.gatewayAddresses, next.heartbeatInterval)
 	for s := range h.iterateSessions {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func NewMonitor(caller link.Caller) *Monitor {
 // Call forwards request to the server.
 func (m *Monitor) Call(ctx context.Context, request link.Request) (link.Response, error) {
 	m.activeCallCount.Add(1)
-	m.wakeProber()
+	syncutil.Notify(m.wake)
 	response, err := m.caller.Call(ctx, request)
 	if IsResponse(err) {
 		m.responseCount.Add(1)
@@ -68,7 +69,7 @@ func (m *Monitor) Call(ctx context.Context, request link.Request) (link.Response
 // ReportFailure schedules a probe after a failed call that bypassed the monitor.
 func (m *Monitor) ReportFailure() {
 	m.hasFailed.Store(true)
-	m.wakeProber()
+	syncutil.Notify(m.wake)
 }
 
 // IsResponsive returns false from a late or failed probe until the next answered one.
@@ -104,25 +105,6 @@ func IsResponse(err error) bool {
 		!link.IsTransportError(err) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
-// Sleep waits for duration. It returns false when ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return ctx.Err() == nil
-	}
-}
-
-func (m *Monitor) wakeProber() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (m *Monitor) beginPeriod() {
 	ctx, cancel := context.WithCancel(context.Background())
 	m.period.Store(&responsivePeriod{ctx: ctx, end: cancel})
@@ -140,7 +122,7 @@ func (m *Monitor) run(ctx context.Context) {
 			}
 		}
 		responseCount := m.responseCount.Load()
-		if !Sleep(ctx, probeInterval) {
+		if !syncutil.Sleep(ctx, probeInterval) {
 			return
 		}
 		hasFailed := m.hasFailed.Swap(false)

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 )
 
 func (s *Store) sweepPeriodically() {
-	for liveness.Sleep(s.ctx, rand.N(2*sweepInterval)) {
+	for syncutil.Sleep(s.ctx, rand.N(2*sweepInterval)) {
 		now := time.Now()
 		if err := s.Sweep(s.ctx, now.Add(-referenceTimeout), now.Add(-UploadTimeout)); err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("the sweep of names is incomplete", "error", err)
@@ -34,7 +34,7 @@ func (s *Store) sweepPeriodically() {
 }
 
 func (s *Store) releaseOnDemand(shard *shard) {
-	for liveness.Sleep(s.ctx, releaseInterval) {
+	for syncutil.Sleep(s.ctx, releaseInterval) {
 		select {
 		case <-s.ctx.Done():
 		case <-shard.released:

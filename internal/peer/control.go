@@ -15,6 +15,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // The control channel carries one JSON request and one response per connection. The socket is outside the data
@@ -81,7 +83,7 @@ func (d *daemon) serveControl(ctx context.Context) error {
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			_ = sleep(ctx, time.Second)
+			syncutil.Sleep(ctx, time.Second)
 			continue
 		}
 		semaphore <- struct{}{}
@@ -136,7 +138,7 @@ func (d *daemon) changeSettings(change Change) error {
 		return err
 	}
 	if settings.QuotaBytes != previous.QuotaBytes || settings.UplinkBytesPerSecond != previous.UplinkBytesPerSecond {
-		signal(d.specWakeup)
+		syncutil.Notify(d.specWakeup)
 	}
 	return nil
 }

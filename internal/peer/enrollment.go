@@ -16,6 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -158,8 +159,8 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 		if foreignCount == len(addresses) {
 			return fmt.Errorf("gateways %v belong to another cluster than the invitation; ask the archive for a new one", addresses)
 		}
-		if err := sleep(ctx, computeBackoff(failureCount, defaultHeartbeatInterval)); err != nil {
-			return err
+		if !syncutil.Sleep(ctx, computeBackoff(failureCount, defaultHeartbeatInterval)) {
+			return ctx.Err()
 		}
 	}
 }
@@ -198,7 +199,7 @@ func (d *daemon) updateEnrollment(update func(*enrollment)) {
 	updated := *d.enrollment.Load()
 	update(&updated)
 	d.enrollment.Store(&updated)
-	signal(d.saveWakeup)
+	syncutil.Notify(d.saveWakeup)
 }
 
 // saveEnrollmentChanges runs apart from the links, so that a stalled disk does not delay them.

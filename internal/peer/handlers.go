@@ -5,6 +5,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (d *daemon) newMux() *link.Mux {
 }
 
 func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
-	signal(d.activityWakeup)
+	syncutil.Notify(d.activityWakeup)
 	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
 		return nil, nil, link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
 	}
@@ -57,7 +58,7 @@ func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []by
 }
 
 func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
-	signal(d.activityWakeup)
+	syncutil.Notify(d.activityWakeup)
 	if d.settings.Load().Leaving {
 		return nil, nil, link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", request.VolumeId)
 	}

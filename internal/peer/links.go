@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -102,7 +103,7 @@ func (m *linkManager) restartSessions(ctx context.Context) {
 				previous.cancel()
 			}
 			m.sessions.Go(func() {
-				_ = sleep(ctx, connectTimeout)
+				syncutil.Sleep(ctx, connectTimeout)
 				previous.cancel()
 			})
 			g.session = m.startSession(ctx, address)
@@ -233,7 +234,7 @@ func (m *linkManager) startSession(ctx context.Context, address string) *session
 		defer cancel()
 		err := s.run(ctx)
 		s.result.Store(&err)
-		signal(m.changed)
+		syncutil.Notify(m.changed)
 	})
 	return s
 }

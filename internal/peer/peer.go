@@ -21,6 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	unlock, err := fsutil.LockDirectory(d.directory)
-	for errors.Is(err, fsutil.ErrLocked) && time.Since(d.startTime) < lockTimeout && sleep(ctx, minBackoff) == nil {
+	for errors.Is(err, fsutil.ErrLocked) && time.Since(d.startTime) < lockTimeout && syncutil.Sleep(ctx, minBackoff) {
 		unlock, err = fsutil.LockDirectory(d.directory)
 	}
 	if err != nil {
@@ -232,20 +233,3 @@ func (d *daemon) serve(ctx context.Context, invitationText string, invitation *i
 
 // Inspect verifies every copy in a data directory. It reads only the disk, and a peer may be running.
 func Inspect(dataDirectory string) ([]pack.CopyStatus, error) { return pack.Inspect(dataDirectory) }
-
-func signal(wakeup chan struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -28,7 +30,7 @@ func tuneRuntime() {
 
 // releaseIdleMemory frees memory once after the start and after each period of activity.
 func releaseIdleMemory(ctx context.Context, activity <-chan struct{}) {
-	for sleep(ctx, memoryReleaseDelay) == nil {
+	for syncutil.Sleep(ctx, memoryReleaseDelay) {
 		if len(activity) == 0 {
 			debug.FreeOSMemory()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (s *session) run(ctx context.Context) error {
 	s.gatewayAddresses.CompareAndSwap(nil, &hello.GatewayAddresses) // A ping may already have sent a newer list.
 	s.applySettings(nil, hello.HeartbeatIntervalMs)
 	s.isLinked.Store(true)
-	signal(s.changed)
+	syncutil.Notify(s.changed)
 	d.logger.Info("linked to gateway", "gateway", s.address)
 	if hello.RenewCertificate {
 		renewal.Go(func() { d.renewCertificate(ctx, conn) })
@@ -85,11 +86,11 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 func (s *session) applySettings(gatewayAddresses []string, heartbeatIntervalMs int64) {
 	interval := heartbeatIntervalMs * int64(time.Millisecond)
 	if interval > 0 && s.heartbeatInterval.Swap(interval) != interval {
-		signal(s.changed)
+		syncutil.Notify(s.changed)
 	}
 	if len(gatewayAddresses) > 0 {
 		s.gatewayAddresses.Store(&gatewayAddresses)
-		signal(s.changed)
+		syncutil.Notify(s.changed)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const controlRetryDelay = 100 * time.Millisecond
@@ -92,8 +93,8 @@ func Control(ctx context.Context, directory string, change Change) (Status, erro
 		if time.Now().After(deadline) {
 			return Status{}, fmt.Errorf("%w, but %w: %w", err, errNoControl, context.DeadlineExceeded)
 		}
-		if err := sleep(ctx, controlRetryDelay); err != nil {
-			return Status{}, err
+		if !syncutil.Sleep(ctx, controlRetryDelay) {
+			return Status{}, ctx.Err()
 		}
 	}
 }
@@ -127,8 +128,8 @@ func WaitForRemoval(ctx context.Context, directory string) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	for hasFile(directory, settingsFileName) || hasFile(directory, fsutil.LockFileName) {
-		if err := sleep(ctx, controlRetryDelay); err != nil {
-			return fmt.Errorf("data directory %s has lost its identity, but not its other files: %w", directory, err)
+		if !syncutil.Sleep(ctx, controlRetryDelay) {
+			return fmt.Errorf("data directory %s has lost its identity, but not its other files: %w", directory, ctx.Err())
 		}
 	}
 	// A disconnected drive also has none of the files.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func (v *View) watchGateway(ctx context.Context, g *gateway, caller link.Caller)
 		v.applyUpdate(g, observationLost, &wire.WatchPresenceResponse{Snapshot: true})
 		g.monitor.ReportFailure()
 		request = &wire.WatchPresenceRequest{}
-		if !liveness.Sleep(ctx, watchRetryInterval) {
+		if !syncutil.Sleep(ctx, watchRetryInterval) {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -51,10 +52,8 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 		if err := recorder.record(now+clockOffset, peers); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, max(minRecordInterval, r.ConvertToRealTime(recordInterval, maxRecordInterval))) {
 			return ctx.Err()
-		case <-time.After(max(minRecordInterval, r.ConvertToRealTime(recordInterval, maxRecordInterval))):
 		}
 	}
 }

@@ -1,0 +1,26 @@
+// Package syncutil provides a cancellable sleep and a non-blocking wakeup.
+package syncutil
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration or until ctx ends. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+	return ctx.Err() == nil
+}
+
+// Notify sends on a channel of capacity one unless a notification is already pending. A nil channel is ignored.
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
