@@ -56,14 +56,18 @@ func startS3Cluster(t *testing.T, configure func(*localcluster.Options)) *s3Clus
 		}
 	})}
 	c.access = c.Manifest().S3
-	for _, endpoint := range c.access.Endpoints {
-		c.clients = append(c.clients, s3.New(s3.Options{
-			BaseEndpoint: &endpoint, UsePathStyle: true, Region: s3Region, Retryer: aws.NopRetryer{},
-			Credentials: staticCredentials{AccessKeyID: c.access.AccessKey, SecretAccessKey: c.access.SecretKey},
-		}))
+	for index := range c.access.Endpoints {
+		c.clients = append(c.clients, newS3Client(c.access, index))
 	}
 	mustSucceed(c.clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: s3Bucket}))(t)
 	return c
+}
+
+func newS3Client(access localcluster.S3Access, gatewayIndex int) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &access.Endpoints[gatewayIndex], UsePathStyle: true, Region: s3Region, Retryer: aws.NopRetryer{},
+		Credentials: staticCredentials{AccessKeyID: access.AccessKey, SecretAccessKey: access.SecretKey},
+	})
 }
 
 func mustSucceed[Value any](value Value, err error) func(*testing.T) Value {
