@@ -120,8 +120,8 @@ func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume) []se
 
 // classifyFiles returns the files that have each problem. badCopies, by holder index, do not count as copies.
 func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) map[string]seqset.Set {
-	reachable, counted, groups := coverage{live: volume.Live}, coverage{live: volume.Live}, coverage{live: volume.Live}
-	copiesByGroup := map[int32]seqset.Set{}
+	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
+	copiesByGroup := groupCopies{}
 	var withBadCopy seqset.Set
 	l.Roster.Read(func(table *roster.Table) {
 		for index, holder := range volume.Holders {
@@ -135,20 +135,16 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) m
 			}
 			counted.add(copies)
 			if peer.Index >= 0 {
-				group := table.Population.GetFactors(peer.Index).Group
-				copiesByGroup[group] = copiesByGroup[group].Union(copies)
+				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, copies)
 			}
 		}
 	})
-	for _, copies := range copiesByGroup {
-		groups.add(copies)
-	}
 	lost, unreachable := counted.listBelow(1), reachable.listBelow(1)
 	return map[string]seqset.Set{
 		wire.ProblemLost:        lost,
 		wire.ProblemUnreachable: unreachable.Subtract(lost),
 		wire.ProblemBelowFloor:  reachable.listBelow(int(l.Settings.Floor)).Subtract(unreachable),
-		wire.ProblemFewGroups:   groups.listBelow(wire.AcknowledgementGroups).Subtract(lost),
+		wire.ProblemFewGroups:   volume.Live.Subtract(copiesByGroup.listSpread(volume.Live)).Subtract(lost),
 		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
 		wire.ProblemBadCopy:     withBadCopy,
 	}

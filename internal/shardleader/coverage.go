@@ -3,6 +3,7 @@ package shardleader
 import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // coverage counts the copies of each live file of a volume among some of its holders.
@@ -68,4 +69,18 @@ func (c coverage) addToHistogram(histogram []int64, weight int64) []int64 {
 		histogram[count] += weight * (c.listAtLeast(count).Count() - c.listAtLeast(count+1).Count())
 	}
 	return histogram
+}
+
+// groupCopies maps each churn group to the files of which its holders have a copy.
+type groupCopies map[int32]seqset.Set
+
+func (g groupCopies) add(group int32, files seqset.Set) { g[group] = g[group].Union(files) }
+
+// listSpread returns the files of live that have copies in at least wire.AcknowledgementGroups churn groups.
+func (g groupCopies) listSpread(live seqset.Set) seqset.Set {
+	groups := coverage{live: live}
+	for _, files := range g {
+		groups.add(files)
+	}
+	return groups.listAtLeast(wire.AcknowledgementGroups)
 }

@@ -91,7 +91,7 @@ func (m *maintenance) queuePeriodicInventories() {
 
 func (m *maintenance) startInventories(ctx context.Context) {
 	for peer := range m.inventoryQueue {
-		if m.taskCounts[taskInventory] >= taskLimits[taskInventory] {
+		if m.isAtTaskLimit(taskInventory) {
 			return
 		}
 		if !peer.inventory.isReady() {

@@ -19,53 +19,13 @@ const (
 	// scanBudget is the part of each maintenanceInterval that may go to volumes with work. Without a bound, a backlog
 	// starves the events that end tasks, and never shrinks; see journal/scale.md.
 	scanBudget = 10 * time.Millisecond
-	// peersPerCompletion raises the limit on completions in a large cluster, where uplinks are what bounds them.
-	peersPerCompletion = 2
 	// sweepInterval is the time between sweeps for stale uploads, due inventories and audits.
 	sweepInterval = time.Second
 	// assessBatchSize bounds how long maintenance keeps uploads waiting for the planner.
 	assessBatchSize = 256
 	// orderTimeout bounds one order to a peer.
-	orderTimeout    = 30 * time.Second
-	minRetryDelay   = 250 * time.Millisecond
-	maxRetryDoubles = 7
+	orderTimeout = 30 * time.Second
 )
-
-// taskKind is a class of tasks that share a concurrency limit.
-type taskKind int
-
-const (
-	taskOrder taskKind = iota
-	taskCleanup
-	taskCompletion
-	// The planner's budgets limit repair before this package's limit does.
-	taskRepair
-	taskInventory
-	taskAudit
-	taskFollowUpAudit
-	taskAbort
-	taskRelease
-	taskReleasePoll
-	taskKindCount
-)
-
-var (
-	taskLimits = [taskKindCount]int{
-		taskOrder: 512, taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskFollowUpAudit: 16, taskAbort: 1,
-		taskRelease: 16, taskReleasePoll: 64,
-	}
-	taskNames = [taskKindCount]string{"order", "cleanup", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
-)
-
-// taskSlot lets one task run at a time, and delays the next one after failures.
-type taskSlot struct {
-	cancel       context.CancelFunc
-	failureCount int
-	retryTime    time.Time
-}
-
-func (s *taskSlot) isRunning() bool { return s.cancel != nil }
-func (s *taskSlot) isReady() bool   { return !s.isRunning() && !time.Now().Before(s.retryTime) }
 
 // volumeState is what maintenance knows about a volume.
 type volumeState struct {
@@ -180,51 +140,6 @@ func (m *maintenance) run(ctx context.Context) {
 // synchronize returns once the status reflects the changes published so far.
 func (m *maintenance) synchronize(ctx context.Context) error {
 	return m.inspectState(ctx, m.applyChanges)
-}
-
-func (m *maintenance) isAtTaskLimit(kind taskKind) bool {
-	limit := taskLimits[kind]
-	if kind == taskCompletion {
-		limit = max(limit, m.onlineCount/(peersPerCompletion*int(m.Settings.ShardCount)))
-	}
-	return m.taskCounts[kind] >= limit
-}
-
-// startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
-// maintenance goroutine.
-func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
-	if !slot.isReady() || m.isAtTaskLimit(kind) {
-		return false
-	}
-	taskContext, cancel := context.WithCancel(ctx)
-	slot.cancel = cancel
-	m.taskCounts[kind]++
-	m.tasks.Go(func() {
-		defer cancel()
-		err := task(taskContext)
-		hasFailed := err != nil && taskContext.Err() == nil
-		if hasFailed {
-			m.Logger.Debug("maintenance task failed", "task", taskNames[kind], "error", err)
-		}
-		event := func() {
-			slot.cancel = nil
-			m.taskCounts[kind]--
-			if hasFailed {
-				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
-				slot.failureCount++
-			} else {
-				slot.failureCount = 0
-			}
-			if finish != nil {
-				finish(err)
-			}
-		}
-		select {
-		case m.events <- event:
-		case <-m.stopped:
-		}
-	})
-	return true
 }
 
 // applyChanges takes in the changes to volumes and peers, and assesses the volumes that they affect.

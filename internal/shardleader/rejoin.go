@@ -94,20 +94,15 @@ func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
 
 // listSpreadFiles returns the files that are on active, unexpired holders in three churn groups.
 func (l *Leader) listSpreadFiles(volume *catalog.Volume) seqset.Set {
-	copiesByGroup := map[int32]seqset.Set{}
+	copiesByGroup := groupCopies{}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
 			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && !peer.Distrusted && peer.State != policy.StateExpired {
-				group := table.Population.GetFactors(peer.Index).Group
-				copiesByGroup[group] = copiesByGroup[group].Union(volume.ListCopies(&holder))
+				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
 			}
 		}
 	})
-	groups := coverage{live: volume.Live}
-	for _, copies := range copiesByGroup {
-		groups.add(copies)
-	}
-	return groups.listAtLeast(wire.AcknowledgementGroups)
+	return copiesByGroup.listSpread(volume.Live)
 }
 
 // verifyElsewhere reads and verifies files on the online, active holders other than the given one.

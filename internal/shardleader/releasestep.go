@@ -38,25 +38,21 @@ type verification struct {
 type redundancy struct {
 	floor         int
 	copies        coverage
-	copiesByGroup map[int32]seqset.Set
+	copiesByGroup groupCopies
 }
 
 func newRedundancy(files seqset.Set, floor int) *redundancy {
-	return &redundancy{floor: floor, copies: coverage{live: files}, copiesByGroup: map[int32]seqset.Set{}}
+	return &redundancy{floor: floor, copies: coverage{live: files}, copiesByGroup: groupCopies{}}
 }
 
 func (r *redundancy) add(group int32, files seqset.Set) {
 	files = files.Intersect(r.copies.live)
 	r.copies.add(files)
-	r.copiesByGroup[group] = r.copiesByGroup[group].Union(files)
+	r.copiesByGroup.add(group, files)
 }
 
 func (r *redundancy) listUnspread() seqset.Set {
-	groups := coverage{live: r.copies.live}
-	for _, files := range r.copiesByGroup {
-		groups.add(files)
-	}
-	return groups.listBelow(wire.AcknowledgementGroups)
+	return r.copies.live.Subtract(r.copiesByGroup.listSpread(r.copies.live))
 }
 
 func (r *redundancy) isSufficient() bool {

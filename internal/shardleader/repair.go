@@ -115,7 +115,7 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 	volume, files := state.volume, state.work.belowFloor
 	result := policy.Volume{
 		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
-		Bytes: int64(float64(volume.LiveBytes) * float64(files.Count()) / float64(volume.Live.Count())),
+		Bytes: estimateBytes(volume, files),
 	}
 	var weakest uint64
 	for count := 1; weakest == 0; count++ {

@@ -161,8 +161,8 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 	}
 }
 
-// selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if they would still not reach
-// three groups, so that a refused upload uses no slot.
+// selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if
+// they would still not reach three groups, so that a refused upload uses no slot.
 func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
 	volume, factors := l.Shard.GetVolume(file.VolumeId), slices.Clone(plan.factors)
 	var indexes []policy.PeerIndex

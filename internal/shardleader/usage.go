@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -99,19 +98,5 @@ func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable co
 				risk.PeerIds = append(risk.PeerIds, holder.PeerID)
 			}
 		}
-	}
-}
-
-// inspectState runs visit on the maintenance goroutine and waits for it.
-func (m *maintenance) inspectState(ctx context.Context, visit func()) error {
-	done := make(chan struct{})
-	select {
-	case m.events <- func() { visit(); close(done) }:
-		<-done
-		return nil
-	case <-m.stopped:
-		return link.Errorf(link.CodeNotLeader, "this replica stopped leading the shard")
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
