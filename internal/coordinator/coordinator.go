@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -72,9 +71,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		config.Logger = slog.Default()
 	}
 	defer ballast.Reserve()()
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
-		return err
-	}
 	unlock, err := fsutil.LockDirectory(config.DataDirectory)
 	if err != nil {
 		return err

@@ -39,6 +39,13 @@ func (c *coordinator) getRoot() (*consensus.Group, catalog.RootState) {
 	return group, group.StateMachine().(*catalog.Root).GetState()
 }
 
+// getRoster returns nil until the root replica has state.
+func (c *coordinator) getRoster() *loadedRoster {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.roster
+}
+
 // followRoot applies the directory to this process, and keeps a roster running.
 func (c *coordinator) followRoot(ctx context.Context) error {
 	var current *loadedRoster

@@ -31,9 +31,7 @@ func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
 }
 
 func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {
-	c.mutex.RLock()
-	current := c.roster
-	c.mutex.RUnlock()
+	current := c.getRoster()
 	if current == nil {
 		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its roster yet", c.config.AdvertiseAddress)
 	}

@@ -124,9 +124,7 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 }
 
 func (c *coordinator) findPeers(_ context.Context, request *wire.FindPeersRequest) (*wire.FindPeersResponse, error) {
-	c.mutex.RLock()
-	current := c.roster
-	c.mutex.RUnlock()
+	current := c.getRoster()
 	if current == nil {
 		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
 	}

@@ -88,7 +88,7 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 	// The root group comes first: its directory is how an interrupted init finds the epoch again.
 	for index, members := range directory.Groups {
 		groupID := uint32(index)
-		if c.host.GetGroup(groupID) != nil || !slices.Contains(slices.Concat(members.Voters, members.Learners), address) {
+		if c.host.GetGroup(groupID) != nil || !slices.Contains(members.ListAddresses(), address) {
 			continue
 		}
 		err := c.host.Bootstrap(groupID, members.Voters, members.Learners, func(batch *pebble.Batch) error {
