@@ -16,6 +16,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -36,7 +37,7 @@ func (f *limitFlags) addFlags(command *cobra.Command) {
 
 // getChange returns the limits whose flags were given.
 func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err error) {
-	if max(int64(f.quota), int64(f.uplink)) > peer.MaxDeclaredBytes {
+	if max(int64(f.quota), int64(f.uplink)) > wire.MaxDeclaredBytes {
 		return change, cliutil.UsageErrorf("--quota is %v and --uplink is %v; expected at most 64TiB", f.quota, f.uplink)
 	}
 	if command.Flags().Changed("quota") {

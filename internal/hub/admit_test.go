@@ -148,9 +148,9 @@ func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
 		PeerId: 1, Online: true, BootId: 1, ConnectionId: 1,
 		Spec: &wire.PeerSpec{
 			Name: label, Network: label, TimeZoneMinutes: proto.Int32(maxTimeZoneMinutes),
-			QuotaBytes: maxDeclaredBytes, UplinkBytesPerSecond: maxDeclaredBytes,
+			QuotaBytes: wire.MaxDeclaredBytes, UplinkBytesPerSecond: wire.MaxDeclaredBytes,
 		},
-		Health: &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: maxDeclaredBytes, InventoryVersion: math.MaxUint64},
+		Health: &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: wire.MaxDeclaredBytes, InventoryVersion: math.MaxUint64},
 	}
 	if size := maxSessions * proto.Size(&wire.WatchPresenceResponse{Peers: []*wire.PeerPresence{largest}}); size > link.MaxMessageSize-100 {
 		t.Fatalf("the largest snapshot has %d bytes; the limit is %d", size, link.MaxMessageSize)

@@ -15,10 +15,8 @@ const (
 	maxLabelBytes      = 64
 	minTimeZoneMinutes = -12 * 60
 	maxTimeZoneMinutes = 14 * 60
-	// maxDeclaredBytes, 64 TiB, keeps a sum over 131,000 peers within an int64.
-	maxDeclaredBytes = 1 << 46
-	ipv4PrefixBits   = 24
-	ipv6PrefixBits   = 48
+	ipv4PrefixBits     = 24
+	ipv6PrefixBits     = 48
 )
 
 // normalizeSpec validates spec and returns a copy that has a network and no unknown fields.
@@ -36,11 +34,11 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 	case minutes < minTimeZoneMinutes || minutes > maxTimeZoneMinutes:
 		return nil, link.Errorf(link.CodeInvalid,
 			"time_zone_minutes is %d; expected %d to %d", minutes, minTimeZoneMinutes, maxTimeZoneMinutes)
-	case spec.QuotaBytes < 0 || spec.QuotaBytes > maxDeclaredBytes:
-		return nil, link.Errorf(link.CodeInvalid, "quota_bytes is %d; expected 0 to %d", spec.QuotaBytes, int64(maxDeclaredBytes))
-	case spec.UplinkBytesPerSecond < 0 || spec.UplinkBytesPerSecond > maxDeclaredBytes:
+	case spec.QuotaBytes < 0 || spec.QuotaBytes > wire.MaxDeclaredBytes:
+		return nil, link.Errorf(link.CodeInvalid, "quota_bytes is %d; expected 0 to %d", spec.QuotaBytes, int64(wire.MaxDeclaredBytes))
+	case spec.UplinkBytesPerSecond < 0 || spec.UplinkBytesPerSecond > wire.MaxDeclaredBytes:
 		return nil, link.Errorf(link.CodeInvalid,
-			"uplink_bytes_per_second is %d; expected 0 to %d", spec.UplinkBytesPerSecond, int64(maxDeclaredBytes))
+			"uplink_bytes_per_second is %d; expected 0 to %d", spec.UplinkBytesPerSecond, int64(wire.MaxDeclaredBytes))
 	}
 	normalized := &wire.PeerSpec{
 		Name:                 spec.Name,
@@ -85,7 +83,7 @@ func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
 		Serving:          health.GetServing(),
 		Accepting:        health.GetAccepting() && !health.GetReleasing(),
 		Releasing:        health.GetReleasing(),
-		UsedBytes:        min(max(health.GetUsedBytes(), 0), maxDeclaredBytes),
+		UsedBytes:        min(max(health.GetUsedBytes(), 0), wire.MaxDeclaredBytes),
 		InventoryVersion: health.GetInventoryVersion(),
 	}
 }

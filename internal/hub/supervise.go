@@ -3,12 +3,12 @@ package hub
 import (
 	"context"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
 	ticksPerInterval = 4
-	// silenceIntervals is the number of heartbeat intervals without a received byte after which a peer is offline.
-	silenceIntervals = 3
 	// minPingTicks is the number of ticks that a peer has to answer a ping, however late an overloaded gateway sent it.
 	minPingTicks = ticksPerInterval * 3 / 2
 	// minIsolatedSessions is the number of peers that must all be overdue for the gateway to suspect its own network.
@@ -103,7 +103,7 @@ func (h *Hub) checkSessions() (silent []*session) {
 		if pingTickCount > 0 {
 			s.pingTickCount.CompareAndSwap(pingTickCount, pingTickCount+1)
 		}
-		if idleTime >= silenceIntervals*interval && pingTickCount > minPingTicks {
+		if idleTime >= wire.SilenceIntervals*interval && pingTickCount > minPingTicks {
 			silent = append(silent, s)
 		}
 	}
@@ -113,7 +113,7 @@ func (h *Hub) checkSessions() (silent []*session) {
 	now, o := time.Now(), &h.observer
 	h.checkSuspension(now)
 	o.lastTickAt = now
-	hasJustResumed := now.Sub(o.resumedAt) < silenceIntervals*interval
+	hasJustResumed := now.Sub(o.resumedAt) < wire.SilenceIntervals*interval
 	switch {
 	case !o.isIsolated && !hasJustResumed && activeCount == 0 && overdueCount >= minIsolatedSessions:
 		h.config.Logger.Warn("every peer is silent; this gateway may have lost its network", "peer_count", overdueCount)
@@ -127,8 +127,8 @@ func (h *Hub) checkSessions() (silent []*session) {
 	*earlierCount = h.sessionCount
 	o.tickCount++
 
-	// A peer needs silenceIntervals to notice a dead connection, and waits at most one interval between dials.
-	excess := now.Sub(o.reachableSince) - (silenceIntervals+1)*interval - h.timeouts.reconnect
+	// A peer needs wire.SilenceIntervals to notice a dead connection, and waits at most one interval between dials.
+	excess := now.Sub(o.reachableSince) - (wire.SilenceIntervals+1)*interval - h.timeouts.reconnect
 	if settings.isRegistered && !o.isIsolated && excess >= 0 && (!isGrowing || excess >= maxSettleExtension) {
 		h.log.markSettled()
 	}

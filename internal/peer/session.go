@@ -15,8 +15,6 @@ import (
 const (
 	// connectTimeout covers the dial and Hello.
 	connectTimeout = 10 * time.Second
-	// silenceIntervals is the number of heartbeat intervals without a received byte after which a link is closed.
-	silenceIntervals = 3
 )
 
 // session is one attempt to connect to a gateway, and the link that results.
@@ -95,10 +93,10 @@ func (s *session) applySettings(gatewayAddresses []string, heartbeatIntervalMs i
 }
 
 func (s *session) getSilenceTimeout() time.Duration {
-	return silenceIntervals * time.Duration(s.heartbeatInterval.Load())
+	return wire.SilenceIntervals * time.Duration(s.heartbeatInterval.Load())
 }
 
-// watchLink returns when the link closes or is silent for silenceIntervals.
+// watchLink returns when the link closes or is silent for wire.SilenceIntervals.
 //
 // After half of that time it repeats Hello. A connection that ended while the computer slept, or whose address
 // changed, looks merely idle until something is sent on it, and then fails at once.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	settingsFileVersion = 1
 	// DefaultQuotaBytes is the quota of a peer that was never given one.
 	DefaultQuotaBytes = 50e9
-	// MaxDeclaredBytes is the largest quota and uplink that a gateway admits.
-	MaxDeclaredBytes = 1 << 46
 )
 
 // Settings are the volunteer's choices. They persist in the data directory.
@@ -64,8 +63,8 @@ func (c Change) Apply(settings *Settings) {
 }
 
 func (s *Settings) validate() error {
-	if min(s.QuotaBytes, s.UplinkBytesPerSecond) < 0 || max(s.QuotaBytes, s.UplinkBytesPerSecond) > MaxDeclaredBytes {
-		return fmt.Errorf("quota is %d and uplink is %d; expected 0 to %d bytes", s.QuotaBytes, s.UplinkBytesPerSecond, int64(MaxDeclaredBytes))
+	if min(s.QuotaBytes, s.UplinkBytesPerSecond) < 0 || max(s.QuotaBytes, s.UplinkBytesPerSecond) > wire.MaxDeclaredBytes {
+		return fmt.Errorf("quota is %d and uplink is %d; expected 0 to %d bytes", s.QuotaBytes, s.UplinkBytesPerSecond, int64(wire.MaxDeclaredBytes))
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package wire defines the calls between Holdfast's processes: their messages, method IDs and shared constants.
 //
 // Method IDs and field numbers are never reused. A caller may retry any method. A duplicate can arrive after later
-// calls were answered, so each method that changes state is fenced; docs/design.md lists how.
+// calls were answered, so each method that changes state is fenced; journal/delayed-deletes.md lists how.
 package wire
 
 import "github.com/selwyn-commons/holdfast/internal/link"
@@ -24,6 +24,8 @@ var (
 	Inventory     = link.Method[InventoryRequest, InventoryResponse]{ID: 27, Name: "Inventory"}
 	ListFiles     = link.Method[ListFilesRequest, ListFilesResponse]{ID: 28, Name: "ListFiles"}
 	Locate        = link.Method[LocateRequest, LocateResponse]{ID: 29, Name: "Locate"}
+	PollReleases  = link.Method[PollReleasesRequest, PollReleasesResponse]{ID: 30, Name: "PollReleases"}
+	ListVolumes   = link.Method[Empty, ListVolumesResponse]{ID: 140, Name: "ListVolumes"}
 )
 
 // Methods that a gateway serves to other servers.
@@ -31,6 +33,7 @@ var (
 	WatchPresence = link.Method[WatchPresenceRequest, WatchPresenceResponse]{ID: 50, Name: "WatchPresence"}
 	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
 	GetLastSeen   = link.Method[LastSeenRequest, LastSeenResponse]{ID: 52, Name: "GetLastSeen"}
+	ReadSegment   = link.Method[ReadSegmentRequest, Empty]{ID: 55, Name: "ReadSegment"}
 )
 
 // Probe checks that a server is running. Any response counts, so a server needs no handler for it.
@@ -48,7 +51,7 @@ var (
 	ImportHistory   = link.Method[ImportHistoryRequest, Empty]{ID: 81, Name: "ImportHistory"}
 )
 
-// Methods that a shard's leader serves. Any replica serves Lookup.
+// Methods that a shard's leader serves. Any replica serves Lookup and LookupBatch.
 var (
 	Lookup         = link.Method[LookupRequest, LookupResponse]{ID: 100, Name: "Lookup"}
 	BeginUpload    = link.Method[BeginUploadRequest, BeginUploadResponse]{ID: 101, Name: "BeginUpload"}
@@ -59,4 +62,39 @@ var (
 	WatchDeletes   = link.Method[WatchDeletesRequest, WatchDeletesResponse]{ID: 106, Name: "WatchDeletes"}
 	ListCopies     = link.Method[LookupRequest, ListCopiesResponse]{ID: 107, Name: "ListCopies"}
 	GetShardStatus = link.Method[ShardRequest, ShardStatus]{ID: 108, Name: "GetShardStatus"}
+	LookupBatch    = link.Method[LookupBatchRequest, LookupBatchResponse]{ID: 115, Name: "LookupBatch"}
+)
+
+// Methods of the operator commands that every coordinator serves. BeginExport needs the group's leader.
+var (
+	BeginExport          = link.Method[BeginExportRequest, BeginExportResponse]{ID: 120, Name: "BeginExport"}
+	ReadExport           = link.Method[ReadExportRequest, StateChunk]{ID: 121, Name: "ReadExport"}
+	RenewExport          = link.Method[ReadExportRequest, Empty]{ID: 126, Name: "RenewExport"}
+	StageRestore         = link.Method[StageRestoreRequest, Empty]{ID: 122, Name: "StageRestore"}
+	FinishRestore        = link.Method[FinishRestoreRequest, Empty]{ID: 123, Name: "FinishRestore"}
+	GetCoordinatorStatus = link.Method[Empty, CoordinatorStatus]{ID: 124, Name: "GetCoordinatorStatus"}
+	FindPeers            = link.Method[FindPeersRequest, FindPeersResponse]{ID: 125, Name: "FindPeers"}
+)
+
+// Methods of the operator commands that a shard's leader serves.
+var (
+	GetRecoveryState = link.Method[VolumeRequest, RecoveryState]{ID: 130, Name: "GetRecoveryState"}
+	RecoverVolume    = link.Method[RecoverVolumeRequest, RecoverVolumeResponse]{ID: 131, Name: "RecoverVolume"}
+	CheckShard       = link.Method[CheckShardRequest, CheckShardResponse]{ID: 132, Name: "CheckShard"}
+	CheckReferences  = link.Method[CheckReferencesRequest, CheckReferencesResponse]{ID: 133, Name: "CheckReferences"}
+)
+
+// Methods that a shard's leader serves for names.
+var (
+	ApplyName = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
+	GetNames  = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
+	ScanNames = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
+)
+
+// Methods that the dashboard calls: two on any coordinator, one on a shard's leader, and one on a gateway.
+var (
+	ReadRosterPage  = link.Method[RosterPageRequest, RosterPage]{ID: 190, Name: "ReadRosterPage"}
+	ReadHistoryPage = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
+	GetShardUsage   = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
+	GetPeerReads    = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
 )

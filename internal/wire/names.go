@@ -4,15 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/link"
-)
-
-// Methods that a shard's leader serves for names.
-var (
-	ApplyName = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
-	GetNames  = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
-	ScanNames = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
 )
 
 // ReferenceSize is the length of a name's reference to a file: its creation time in Unix milliseconds (8 bytes), the

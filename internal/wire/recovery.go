@@ -1,0 +1,20 @@
+package wire
+
+// MinWitnesses is the number of peers that must agree before recovery removes a copy, so that no single peer can.
+const MinWitnesses = 2
+
+// The problems that CheckShard reports. A file has at most one of the first three.
+const (
+	// ProblemLost means that every holder on record has expired.
+	ProblemLost = "lost"
+	// ProblemUnreachable means that no holder is online, and one has not expired.
+	ProblemUnreachable = "unreachable"
+	// ProblemBelowFloor means that fewer than floor copies are reachable.
+	ProblemBelowFloor = "below_floor"
+	// ProblemFewGroups means that the unexpired holders span fewer than AcknowledgementGroups churn groups.
+	ProblemFewGroups = "few_groups"
+	// ProblemOverLimit means that the counted copies exceed the copy limit.
+	ProblemOverLimit = "over_limit"
+	// ProblemBadCopy means that a copy on an online peer could not be read back and verified.
+	ProblemBadCopy = "bad_copy"
+)
