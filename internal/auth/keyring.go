@@ -21,7 +21,6 @@ var (
 // Credential is a directory credential with its derived secrets. It is immutable.
 type Credential struct {
 	AccessKey string
-	Name      string
 	ReadOnly  bool
 	// SecretKey signs S3 requests.
 	SecretKey string
@@ -45,7 +44,6 @@ func (k *Keyring) SetDirectory(directory *wire.Directory) {
 	for _, entry := range directory.GetCredentials() {
 		credentials[entry.AccessKey] = &Credential{
 			AccessKey: entry.AccessKey,
-			Name:      entry.Name,
 			ReadOnly:  entry.ReadOnly,
 			SecretKey: k.authority.DeriveSecretKey(entry.AccessKey),
 			token:     []byte(k.authority.DeriveToken(entry.AccessKey)),

@@ -21,7 +21,10 @@ func TestKeyringFollowsDirectory(t *testing.T) {
 		t.Fatalf("VerifyToken returned %+v, %v", credential, err)
 	}
 	foreignToken := identity.NewAuthority(crypt.Key{2}).DeriveToken("READER")
-	for _, invalid := range []string{"", ".", "READER", "READER.", token + "x", token[:len(token)-1], foreignToken, authority.DeriveToken("OTHER")} {
+	for _, invalid := range []string{
+		"", ".", "READER", "READER.", token + "x", "X" + token, token[:len(token)-1], foreignToken,
+		authority.DeriveToken("OTHER"), "READER." + credential.SecretKey,
+	} {
 		if _, err := keyring.VerifyToken(invalid); !errors.Is(err, ErrInvalidCredential) {
 			t.Errorf("error for token %q is %v; expected ErrInvalidCredential", invalid, err)
 		}

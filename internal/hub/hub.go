@@ -207,9 +207,6 @@ func (h *Hub) GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool) {
 	return s.conn.GetIdleTime(), true
 }
 
-// ListLocalPeers returns the IDs of the peers that are online on this gateway, in ascending order.
-func (h *Hub) ListLocalPeers() []uint64 { return h.appendLocalPeers(nil) }
-
 // ListOnlinePeers returns the IDs of the peers that are online on any gateway, in ascending order.
 func (h *Hub) ListOnlinePeers() []uint64 { return h.appendLocalPeers(h.view.ListOnlinePeers()) }
 

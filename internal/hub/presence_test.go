@@ -80,7 +80,7 @@ func TestHealthAndReconnectsArePublished(t *testing.T) {
 	p.health.Store(&wire.PeerHealth{})
 	c.waitForState(p, presence.Offline)
 	p.expectRead(c.view.Route(p.id))
-	if g.IsLocal(p.id) || slices.Contains(g.ListLocalPeers(), p.id) {
+	if g.IsLocal(p.id) || slices.Contains(g.appendLocalPeers(nil), p.id) {
 		t.Fatal("a peer that is not serving is listed as local")
 	}
 	p.health.Store(&wire.PeerHealth{Serving: true})

@@ -1,10 +1,8 @@
 package identity
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
 	"encoding/hex"
-	"strings"
 )
 
 // secretSize gives secrets of 160 bits and 40 characters, the length of an AWS secret key.
@@ -21,15 +19,6 @@ func (a *Authority) DeriveSecretKey(accessKey string) string {
 // DeriveToken returns the bearer token of an access key, "<accessKey>.<secret>".
 func (a *Authority) DeriveToken(accessKey string) string {
 	return accessKey + "." + a.deriveSecret("bearer token v1", accessKey)
-}
-
-// ParseToken returns the access key of an authentic token. The caller checks that the key is in the directory.
-func (a *Authority) ParseToken(token string) (accessKey string, ok bool) {
-	index := strings.LastIndexByte(token, '.')
-	if index <= 0 || !hmac.Equal([]byte(token), []byte(a.DeriveToken(token[:index]))) {
-		return "", false
-	}
-	return token[:index], true
 }
 
 func (a *Authority) deriveSecret(purpose, accessKey string) string {

@@ -131,22 +131,6 @@ func TestPeerID(t *testing.T) {
 	}
 }
 
-func TestToken(t *testing.T) {
-	authority, accessKey := newTestAuthority(1, 0), NewAccessKey()
-	token := authority.DeriveToken(accessKey)
-	if actual, ok := authority.ParseToken(token); !ok || actual != accessKey {
-		t.Errorf("ParseToken returned %q, %v", actual, ok)
-	}
-	for _, invalid := range []string{
-		"", ".", accessKey, token[:len(token)-1], "X" + token,
-		newTestAuthority(2, 0).DeriveToken(accessKey), accessKey + "." + authority.DeriveSecretKey(accessKey),
-	} {
-		if _, ok := authority.ParseToken(invalid); ok {
-			t.Errorf("token %q is accepted", invalid)
-		}
-	}
-}
-
 func TestClusterFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.json")
 	if _, err := LoadClusterFile(path); !errors.Is(err, fs.ErrNotExist) {

@@ -97,16 +97,6 @@ func (c *Cluster) StartNode(name string) error {
 	return nil
 }
 
-// SignalNode sends signal to a running node and does not wait.
-func (c *Cluster) SignalNode(name string, signal os.Signal) error {
-	process, err := c.findRunningProcess(name)
-	if err != nil {
-		return err
-	}
-	process.isExitExpected.Store(true)
-	return process.handle.Signal(signal)
-}
-
 // KillNode ends a node at once, as in a crash, and waits for it. It does nothing when the node is not running.
 func (c *Cluster) KillNode(name string) error {
 	process, err := c.findRunningProcess(name)
@@ -116,15 +106,6 @@ func (c *Cluster) KillNode(name string) error {
 		return err
 	}
 	return process.kill()
-}
-
-// StopNode ends a node gracefully, even a paused one, and waits for it. It does nothing when the node is not running.
-func (c *Cluster) StopNode(name string) error {
-	node, err := c.findNode(name)
-	if err == nil {
-		node.stop()
-	}
-	return err
 }
 
 // PauseNode suspends a running node, whose connections then stay open but silent. Windows does not support it.

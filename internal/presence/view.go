@@ -41,13 +41,6 @@ func (s State) String() string {
 	return fmt.Sprintf("State(%d)", uint8(s))
 }
 
-// Event is a change of one peer's presence.
-type Event struct {
-	PeerID   uint64
-	Online   bool
-	Presence *wire.PeerPresence
-}
-
 // peerLink is a peer's connection to one gateway.
 type peerLink struct {
 	gateway  *gateway
