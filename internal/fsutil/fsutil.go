@@ -2,6 +2,7 @@
 package fsutil
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,15 @@ func WriteFileAtomic(path string, data []byte, mode fs.FileMode) error {
 	return WriteStreamAtomic(path, mode, func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
+	})
+}
+
+// WriteJSONAtomic is WriteFileAtomic with value as indented JSON, readable only by the owner.
+func WriteJSONAtomic(path string, value any) error {
+	return WriteStreamAtomic(path, 0o600, func(writer io.Writer) error {
+		encoder := json.NewEncoder(writer)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
 	})
 }
 

@@ -46,11 +46,7 @@ func (f *ClusterFile) Save(path string) error {
 	if err := file.validate(path); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(file, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode cluster file %s: %w", path, err)
-	}
-	return fsutil.WriteFileAtomic(path, append(data, '\n'), 0o600)
+	return fsutil.WriteJSONAtomic(path, file)
 }
 
 func (f *ClusterFile) validate(path string) error {

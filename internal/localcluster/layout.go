@@ -78,15 +78,7 @@ func loadLayout(directory string) (*layout, error) {
 }
 
 func (l *layout) save(directory string) error {
-	return writeJSON(filepath.Join(directory, layoutFileName), l)
-}
-
-func writeJSON(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fsutil.WriteFileAtomic(path, append(data, '\n'), 0o600)
+	return fsutil.WriteJSONAtomic(filepath.Join(directory, layoutFileName), l)
 }
 
 // resolveLayout fills the defaults of options, checks them against the stored cluster, and checks that the ports are free.

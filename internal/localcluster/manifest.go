@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 // ManifestFileName is the name of the manifest in a cluster's directory.
@@ -93,7 +95,7 @@ func (c *Cluster) GetManifestPath() string {
 func (c *Cluster) WriteManifest() error {
 	c.manifestMutex.Lock()
 	defer c.manifestMutex.Unlock()
-	return writeJSON(c.GetManifestPath(), c.Manifest())
+	return fsutil.WriteJSONAtomic(c.GetManifestPath(), c.Manifest())
 }
 
 func (c *Cluster) listGatewayURLs() []string { return convertToURLs(c.layout.listHTTPAddresses()) }

@@ -77,11 +77,7 @@ func (e *enrollment) newTLSConfig() *tls.Config {
 }
 
 func (e *enrollment) save(directory string) error {
-	data, err := json.MarshalIndent(e, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fsutil.WriteFileAtomic(filepath.Join(directory, identityFileName), append(data, '\n'), 0o600)
+	return fsutil.WriteJSONAtomic(filepath.Join(directory, identityFileName), e)
 }
 
 // requestCertificate obtains a certificate for e's key. A renewal has no invitation.
