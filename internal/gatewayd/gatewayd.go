@@ -7,11 +7,9 @@ package gatewayd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -27,12 +25,10 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/hub"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
-	"github.com/selwyn-commons/holdfast/internal/s3api"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -140,18 +136,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer files.Close()
 	files.RegisterHandlers(mux)
+	wire.GetPeerReads.Handle(mux, files.GetPeerReads)
 	d.names = names.New(names.Config{Key: config.Cluster.Key, Files: files, Cluster: d.cluster, Logger: config.Logger})
 	defer d.names.Close()
-	server := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
-		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: config.S3Address, PresignRead: s3api.PresignRead},
-		MaxFileBytes: config.MaxFileBytes, PublicRead: config.PublicRead, Logger: config.Logger,
-	}))
-	server.TLSConfig = tlsConfig
-	wire.GetPeerReads.Handle(mux, files.GetPeerReads)
 	d.dashboard = d.newDashboard(pool)
 	metrics.MustRegister(d.dashboard)
-	server.Handler = d.dashboard.Wrap(server.Handler)
+	server := d.newHTTPServer(files, metrics)
+	server.TLSConfig = tlsConfig
 	endpoints := []endpoint{{server, httpListener}}
 	if config.S3Address != "" {
 		s3, err := d.listenS3(files, metrics)
@@ -198,19 +189,6 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	draining.Wait()
 	stopHub()
 	return group.Wait()
-}
-
-func serveHTTP(server *http.Server, listener net.Listener) (err error) {
-	listener = httpapi.NewListener(listener)
-	if server.TLSConfig != nil {
-		err = server.ServeTLS(listener, "", "")
-	} else {
-		err = server.Serve(listener)
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return fmt.Errorf("serve HTTP address: %w", err)
 }
 
 func (d *daemon) applyDirectory(directory *wire.Directory) {
