@@ -22,6 +22,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const (
@@ -104,7 +105,7 @@ func newTestCluster(t testing.TB, nodeCount int) *testCluster {
 	for range nodeCount {
 		// The listener outlives restarts, so that no other process can take its port.
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		node := &testNode{cluster: c, address: listener.Addr().String(), filesystem: vfs.NewCrashableMem(), directory: "/data"}
 		c.nodes = append(c.nodes, node)
 		servers.Go(func() {
@@ -142,7 +143,7 @@ func startDiskCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 func (c *testCluster) bootstrap(voterCount int) {
 	startNodes(c.nodes...)
 	for _, node := range c.nodes[:voterCount] {
-		requireNoError(c.t, node.host.Load().Bootstrap(testGroupID, listAddresses(c.nodes[:voterCount]), nil, writeTestSeed))
+		testutil.RequireNoError(c.t, node.host.Load().Bootstrap(testGroupID, listAddresses(c.nodes[:voterCount]), nil, writeTestSeed))
 	}
 	c.commitCommands(1)
 	c.verifyReplicas(c.nodes[:voterCount]...)
@@ -217,7 +218,7 @@ func (n *testNode) closeHost() error {
 
 func startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
-		requireNoError(node.cluster.t, node.openHost())
+		testutil.RequireNoError(node.cluster.t, node.openHost())
 	}
 }
 
@@ -285,7 +286,7 @@ func (c *testCluster) findLeader() *testNode {
 
 func (c *testCluster) waitForLeader() (leader *testNode) {
 	c.t.Helper()
-	waitUntil(c.t, "a leader is elected", func() bool { leader = c.findLeader(); return leader != nil })
+	testutil.WaitUntil(c.t, "a leader is elected", func() bool { leader = c.findLeader(); return leader != nil })
 	return leader
 }
 
@@ -323,7 +324,7 @@ func (c *testCluster) proposeCommand(commandBytes int) bool {
 func (c *testCluster) commitCommands(count int) {
 	c.t.Helper()
 	for range count {
-		waitUntil(c.t, "a command is acknowledged", func() bool { return c.proposeCommand(16) })
+		testutil.WaitUntil(c.t, "a command is acknowledged", func() bool { return c.proposeCommand(16) })
 	}
 }
 
@@ -350,7 +351,7 @@ func (c *testCluster) verifyReplicas(nodes ...*testNode) {
 	appliedIndex := c.waitForLeader().getStatus().AppliedIndex
 	var firstKeys []string
 	for _, node := range nodes {
-		waitUntil(c.t, node.address+" catches up", func() bool {
+		testutil.WaitUntil(c.t, node.address+" catches up", func() bool {
 			status := node.getStatus()
 			return status.AppliedIndex >= appliedIndex && status.HasState && !status.Recovering
 		})
@@ -372,7 +373,7 @@ func (c *testCluster) verifyReplicas(nodes ...*testNode) {
 }
 
 func (n *testNode) listStateKeys() (keys []string) {
-	requireNoError(n.cluster.t, n.getGroup().View(func(reader pebble.Reader) error {
+	testutil.RequireNoError(n.cluster.t, n.getGroup().View(func(reader pebble.Reader) error {
 		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: countKey})
 		if err != nil {
 			return err
@@ -389,7 +390,7 @@ func (n *testNode) listStateKeys() (keys []string) {
 func (c *testCluster) changeMembers(voters, learners []*testNode) {
 	c.t.Helper()
 	voterAddresses, learnerAddresses := listAddresses(voters), listAddresses(learners)
-	waitUntil(c.t, fmt.Sprintf("voters are %v and learners %v", voterAddresses, learnerAddresses), func() bool {
+	testutil.WaitUntil(c.t, fmt.Sprintf("voters are %v and learners %v", voterAddresses, learnerAddresses), func() bool {
 		isConverged := voters[0].getStatus().IsLeader
 		for _, node := range c.nodes {
 			group, status := node.getGroup(), node.getStatus()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestRecovery(t *testing.T) {
@@ -71,7 +72,7 @@ func testOldDiskUnderIdleLeader(t *testing.T) {
 		stopNodes(follower)
 		follower.filesystem = disk
 		startNodes(follower)
-		waitUntil(t, "the follower catches up", func() bool { return follower.getStatus().AppliedIndex >= appliedIndex })
+		testutil.WaitUntil(t, "the follower catches up", func() bool { return follower.getStatus().AppliedIndex >= appliedIndex })
 	}
 	c.verifyReplicas(c.nodes...)
 }
@@ -136,9 +137,9 @@ func testOldDiskFromSingleVoterGroup(t *testing.T) {
 	node.filesystem = disk
 	node.isIsolated.Store(true)
 	startNodes(node)
-	waitUntil(t, "the old disk leads", func() bool { return node.getStatus().IsLeader })
+	testutil.WaitUntil(t, "the old disk leads", func() bool { return node.getStatus().IsLeader })
 	node.isIsolated.Store(false)
-	waitUntil(t, "the host fails", func() bool { return node.host.Load().Err() != nil })
+	testutil.WaitUntil(t, "the host fails", func() bool { return node.host.Load().Err() != nil })
 	if err := node.closeHost(); !strings.Contains(err.Error(), "predates a membership change") {
 		t.Fatalf("Close returned %v; expected the old disk to be detected", err)
 	}
@@ -200,7 +201,7 @@ func testRandomFaults(t *testing.T) {
 		startNodes(restarted)
 		c.commitCommands(20)
 		isolated.isIsolated.Store(false)
-		waitUntil(t, "the restarted node recovers", func() bool {
+		testutil.WaitUntil(t, "the restarted node recovers", func() bool {
 			status := restarted.getStatus()
 			return status.HasState && !status.Recovering
 		})

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 var shortRetention = retentionPolicy{entryCount: 4, byteCount: 1 << 20, maxByteCount: 1 << 30, memberTimeout: time.Second}
@@ -54,10 +55,10 @@ func testBootstrap(t *testing.T) {
 	if err := host.Bootstrap(testGroupID, voters, nil, failSeed); !errors.Is(err, seedErr) || len(host.ListGroups()) != 0 {
 		t.Fatalf("Bootstrap returned %v and left %d groups; expected the seed's error and none", err, len(host.ListGroups()))
 	}
-	requireNoError(t, host.Bootstrap(testGroupID, voters, nil, writeTestSeed))
-	requireNoError(t, host.Bootstrap(testGroupID+1, voters, nil, nil))
+	testutil.RequireNoError(t, host.Bootstrap(testGroupID, voters, nil, writeTestSeed))
+	testutil.RequireNoError(t, host.Bootstrap(testGroupID+1, voters, nil, nil))
 	c.commitCommands(3)
-	requireNoError(t, host.Bootstrap(testGroupID, voters, nil, failSeed))
+	testutil.RequireNoError(t, host.Bootstrap(testGroupID, voters, nil, failSeed))
 	stopNodes(node)
 	startNodes(node)
 	c.verifyReplicas(node)
@@ -73,7 +74,7 @@ func TestLargestCommand(t *testing.T) {
 	command := bytes.Repeat([]byte{'x'}, MaxCommandBytes)
 	build, _ := debug.ReadBuildInfo()
 	isRaceBuild := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	waitUntil(t, "the largest command is applied", func() bool {
+	testutil.WaitUntil(t, "the largest command is applied", func() bool {
 		if _, err := c.waitForLeader().getGroup().Propose(t.Context(), command); err != nil {
 			if requireCode(t, err, link.CodeNotLeader); !isRaceBuild {
 				return false
@@ -86,7 +87,7 @@ func TestLargestCommand(t *testing.T) {
 
 func testRequestErrors(t *testing.T) {
 	c := startTestCluster(t, 3, 3)
-	waitUntil(t, "a follower redirects to the leader", func() bool {
+	testutil.WaitUntil(t, "a follower redirects to the leader", func() bool {
 		leader := c.waitForLeader()
 		follower := c.listOtherNodes(leader)[0].getGroup()
 		var linkErr *link.Error
@@ -123,7 +124,7 @@ func testApplyErrorIsFatal(t *testing.T) {
 
 func testUnknownFormatVersion(t *testing.T) {
 	node := startTestCluster(t, 1, 1).nodes[0]
-	requireNoError(t, node.getGroup().db.Set([]byte{versionPrefix}, []byte{formatVersion + 1}, pebble.Sync))
+	testutil.RequireNoError(t, node.getGroup().db.Set([]byte{versionPrefix}, []byte{formatVersion + 1}, pebble.Sync))
 	stopNodes(node)
 	if err := node.openHost(); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Fatalf("Open returned %v; expected a format version error", err)
@@ -139,7 +140,7 @@ func testFailover(t *testing.T) {
 		cutPower(leader)
 		c.commitCommands(20)
 		startNodes(leader)
-		waitUntil(t, "the former leader recovers", func() bool { return !leader.getStatus().Recovering })
+		testutil.WaitUntil(t, "the former leader recovers", func() bool { return !leader.getStatus().Recovering })
 	}
 	stopLoad()
 	c.verifyReplicas(c.nodes...)
@@ -153,7 +154,7 @@ func testIsolatedLeader(t *testing.T) {
 		<-ctx.Done()
 	}
 	c.bootstrap(3)
-	waitUntil(t, "Lead is called", func() bool { return leadContext.Load() != nil })
+	testutil.WaitUntil(t, "Lead is called", func() bool { return leadContext.Load() != nil })
 	leader, firstContext := c.waitForLeader(), *leadContext.Load()
 	leader.isIsolated.Store(true)
 	readErr := make(chan error)
@@ -210,7 +211,7 @@ func testAllDisksStalled(t *testing.T) {
 		if _, err := group.Propose(ctx, []byte("unacknowledged")); err == nil {
 			t.Fatal("a command was acknowledged without a sync")
 		}
-		requireNoError(t, group.callInLoop(t.Context(), func(r *replica) error {
+		testutil.RequireNoError(t, group.callInLoop(t.Context(), func(r *replica) error {
 			if r.node.BasicStatus().LeadTransferee != 0 {
 				t.Error("the leader is transferring the leadership to a member that is as slow")
 			}
@@ -246,7 +247,7 @@ func startBlockedSnapshot(t *testing.T) (*testCluster, *testNode) {
 	c.retention = shortRetention
 	c.bootstrap(3)
 	for range 3 {
-		waitUntil(t, "a large command is acknowledged", func() bool { return c.proposeCommand(snapshotChunkBytes) })
+		testutil.WaitUntil(t, "a large command is acknowledged", func() bool { return c.proposeCommand(snapshotChunkBytes) })
 	}
 	c.verifyReplicas(c.nodes...)
 	follower := c.listOtherNodes(c.waitForLeader())[0]
@@ -255,7 +256,7 @@ func startBlockedSnapshot(t *testing.T) (*testCluster, *testNode) {
 	follower.snapshotCount.Store(0)
 	follower.snapshotGate.Lock()
 	startNodes(follower)
-	waitUntil(t, "the snapshot starts", func() bool { return follower.snapshotCount.Load() > 0 })
+	testutil.WaitUntil(t, "the snapshot starts", func() bool { return follower.snapshotCount.Load() > 0 })
 	return c, follower
 }
 
@@ -265,7 +266,7 @@ func testSnapshotUnderLoad(t *testing.T) {
 	c.commitCommands(100)
 	time.Sleep(3 * heartbeatTicks * tickInterval) // log compaction runs meanwhile
 	follower.snapshotGate.Unlock()
-	waitUntil(t, "the snapshot is installed", func() bool { return follower.getStatus().HasState })
+	testutil.WaitUntil(t, "the snapshot is installed", func() bool { return follower.getStatus().HasState })
 	stopLoad()
 	c.verifyReplicas(c.nodes...)
 	if count := follower.snapshotCount.Load(); count != 1 && follower.getStatus().Term == term {
@@ -278,7 +279,7 @@ func testPowerLossDuringSnapshot(t *testing.T) {
 	cutPower(follower)
 	follower.snapshotGate.Unlock()
 	startNodes(follower)
-	waitUntil(t, "the snapshot is installed", func() bool { return follower.getStatus().HasState })
+	testutil.WaitUntil(t, "the snapshot is installed", func() bool { return follower.getStatus().HasState })
 	cutPower(follower)
 	startNodes(follower)
 	if !follower.getStatus().HasState {
@@ -292,14 +293,14 @@ func testSnapshotReplacesOldState(t *testing.T) {
 	c.retention = shortRetention
 	c.bootstrap(3)
 	follower := c.listOtherNodes(c.waitForLeader())[0]
-	requireNoError(t, follower.getGroup().db.Set([]byte("\xff\xff\xff obsolete"), nil, pebble.Sync))
+	testutil.RequireNoError(t, follower.getGroup().db.Set([]byte("\xff\xff\xff obsolete"), nil, pebble.Sync))
 	stopNodes(follower)
 	lastIndex := c.waitForLeader().getStatus().AppliedIndex
-	waitUntil(t, "both running replicas compact their logs", func() bool {
+	testutil.WaitUntil(t, "both running replicas compact their logs", func() bool {
 		c.commitCommands(1)
 		isCompacted := true
 		for _, node := range c.listOtherNodes(follower) {
-			requireNoError(t, node.getGroup().callInLoop(t.Context(), func(r *replica) error {
+			testutil.RequireNoError(t, node.getGroup().callInLoop(t.Context(), func(r *replica) error {
 				isCompacted = isCompacted && r.log.compacted.index > lastIndex+1
 				return nil
 			}))
@@ -341,6 +342,6 @@ func testReplaceStoppedVoter(t *testing.T) {
 	voters := c.listOtherNodes(c.nodes[2])
 	c.changeMembers(voters, nil)
 	startNodes(c.nodes[2])
-	waitUntil(t, "the removed replica deletes itself", func() bool { return c.nodes[2].getGroup() == nil })
+	testutil.WaitUntil(t, "the removed replica deletes itself", func() bool { return c.nodes[2].getGroup() == nil })
 	c.verifyReplicas(voters...)
 }

@@ -21,19 +21,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openListener(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -52,22 +46,13 @@ func startService(t *testing.T, serve func(context.Context) error) (stop func())
 	return stop
 }
 
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) || t.Failed() {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // configureTLS gives config the certificate of package httptest, and returns a client that trusts it.
 func configureTLS(t *testing.T, config *Config) *http.Client {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
 	config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
-	requireSuccess(t, errors.Join(err,
+	testutil.RequireNoError(t, errors.Join(err,
 		os.WriteFile(config.TLSCertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600),
 		os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)))
 	return server.Client()
@@ -98,7 +83,7 @@ func TestGatewayRegistersAndRestartsWithoutCoordinator(t *testing.T) {
 	settings := wire.NewDefaultSettings()
 	settings.HeartbeatIntervalMs = 50
 	initial, err := wire.NewDirectory(clusterFile.CoordinatorAddresses, settings, &wire.Credential{AccessKey: "KEY"})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	var directory atomic.Pointer[wire.Directory]
 	directory.Store(initial)
 	mux := newFakeCoordinator(&directory)
@@ -112,19 +97,19 @@ func TestGatewayRegistersAndRestartsWithoutCoordinator(t *testing.T) {
 	if Run(t.Context(), config) == nil {
 		t.Fatal("Run succeeded on ports that are in use")
 	}
-	requireSuccess(t, errors.Join(linkListener.Close(), httpListener.Close()))
+	testutil.RequireNoError(t, errors.Join(linkListener.Close(), httpListener.Close()))
 	isReady := func() bool {
 		response, err := httpClient.Get("https://" + config.HTTPAddress + "/healthz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
 	runGateway := func(ctx context.Context) error { return Run(ctx, config) }
 	stopGateway := startService(t, runGateway)
-	waitUntil(t, "the gateway is registered and ready", func() bool { return len(directory.Load().GatewayAddresses) == 1 && isReady() })
+	testutil.WaitUntil(t, "the gateway is registered and ready", func() bool { return len(directory.Load().GatewayAddresses) == 1 && isReady() })
 	if address := directory.Load().GatewayAddresses[0]; address != config.LinkAddress {
 		t.Errorf("registered address is %s; expected %s", address, config.LinkAddress)
 	}
 	stopGateway()
 	stopCoordinator()
 	startService(t, runGateway)
-	waitUntil(t, "the gateway is ready from its cached directory", isReady)
+	testutil.WaitUntil(t, "the gateway is ready from its cached directory", isReady)
 }

@@ -15,23 +15,16 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startCluster(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	options.Executable = os.Args[0]
 	cluster, err := Start(t.Context(), options)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(cluster.Stop)
 	return cluster
 }
@@ -45,15 +38,6 @@ func expectStartError(t *testing.T, options Options, expectedText string) {
 	}
 	if err == nil || !strings.Contains(err.Error(), expectedText) {
 		t.Errorf("error is %v; expected it to contain %q", err, expectedText)
-	}
-}
-
-func waitForCondition(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
 	}
 }
 
@@ -73,14 +57,14 @@ func TestStartWritesManifestAndStopEndsPausedNodes(t *testing.T) {
 			return nil
 		}})
 	manifest, err := LoadManifest(cluster.GetManifestPath())
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	if info, _ := os.Stat(cluster.GetManifestPath()); info.Mode().Perm() != 0o600 {
 		t.Errorf("manifest mode is %v; expected 0600", info.Mode())
 	}
 	if len(manifest.Nodes) != 10 || manifest.Gateways[1] != fmt.Sprint("http://127.0.0.1:", cluster.layout.BasePort+2) || manifest.S3.SecretKey == "" {
 		t.Errorf("manifest is %+v", manifest)
 	}
-	requireSuccess(t, cluster.PauseNode("peer-0"))
+	testutil.RequireNoError(t, cluster.PauseNode("peer-0"))
 	cluster.Stop()
 	for _, node := range manifest.Nodes {
 		if (node.PID == 0) != (node.Name == "peer-4") || cluster.IsNodeRunning(node.Name) {
@@ -101,15 +85,15 @@ func TestCommandRestartsWipedNode(t *testing.T) {
 	if cluster.StartNode(node.Name) == nil || cluster.KillNode("unknown") == nil {
 		t.Error("starting a running node, or killing an unknown one, succeeded")
 	}
-	requireSuccess(t, cluster.WipeNode(node.Name))
+	testutil.RequireNoError(t, cluster.WipeNode(node.Name))
 	if hasFile(node.DataDirectory) || cluster.IsNodeRunning(node.Name) {
 		t.Fatal("the wiped node still has data or a process")
 	}
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Dir = t.TempDir()
-	requireSuccess(t, command.Start())
+	testutil.RequireNoError(t, command.Start())
 	defer func() { _ = command.Process.Kill(); _ = command.Wait() }()
-	waitForCondition(t, "the peer restarts", func() bool { return hasFile(node.DataDirectory, startedFileName) })
+	testutil.WaitUntil(t, "the peer restarts", func() bool { return hasFile(node.DataDirectory, startedFileName) })
 }
 
 func TestReopenKeepsClusterAndRejectsConflicts(t *testing.T) {
@@ -137,7 +121,7 @@ func TestReopenKeepsClusterAndRejectsConflicts(t *testing.T) {
 
 func TestStartFailsEarly(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	expectStartError(t, Options{Directory: t.TempDir(), BasePort: listener.Addr().(*net.TCPAddr).Port}, "address already in use")
 	for name, expectedText := range map[string]string{failingPeerName: "injected failure", "../outside": "has name", "gateway-0": "two nodes"} {
@@ -155,14 +139,14 @@ func TestNodesDieWithLauncher(t *testing.T) {
 	}
 	directory := t.TempDir()
 	launcher := exec.Command(os.Args[0], "launcher", "--directory="+directory)
-	requireSuccess(t, launcher.Start())
+	testutil.RequireNoError(t, launcher.Start())
 	defer func() { _ = launcher.Process.Kill(); _ = launcher.Wait() }()
-	waitForCondition(t, "the manifest exists", func() bool { return hasFile(directory, ManifestFileName) })
+	testutil.WaitUntil(t, "the manifest exists", func() bool { return hasFile(directory, ManifestFileName) })
 	manifest, err := LoadManifest(filepath.Join(directory, ManifestFileName))
-	requireSuccess(t, err)
-	requireSuccess(t, launcher.Process.Signal(syscall.SIGKILL))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, launcher.Process.Signal(syscall.SIGKILL))
 	for _, node := range manifest.Nodes {
-		waitForCondition(t, node.Name+" exits", func() bool {
+		testutil.WaitUntil(t, node.Name+" exits", func() bool {
 			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
 			return err != nil || strings.Contains(string(status), "(zombie)")
 		})

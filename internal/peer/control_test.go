@@ -17,6 +17,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -47,8 +48,8 @@ func TestControlNeedsTokenAndDeclaresChanges(t *testing.T) {
 	startPeer(t, directory, invitation)
 	c.waitForLinks(c.addresses...)
 	_, err := Control(t.Context(), directory, Change{QuotaBytes: new(int64(1e9)), UplinkBytesPerSecond: new(int64(1e6))})
-	requireNoError(t, err)
-	waitUntil(t, "the gateway has the new spec", func() bool {
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the gateway has the new spec", func() bool {
 		spec := c.gateways[c.addresses[0]].hello.Load().Spec
 		return spec.QuotaBytes == 1e9 && spec.UplinkBytesPerSecond == 1e6
 	})
@@ -59,12 +60,12 @@ func TestControlNeedsTokenAndDeclaresChanges(t *testing.T) {
 	}
 	original, err := os.ReadFile(path)
 	var file controlFile
-	requireNoError(t, errors.Join(err, json.Unmarshal(original, &file)))
+	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(original, &file)))
 	file.RequestToken = "wrong"
 	modified, err := json.Marshal(file)
-	requireNoError(t, errors.Join(err, os.WriteFile(path, modified, 0o600)))
+	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(path, modified, 0o600)))
 	_, wrongTokenErr := callControl(t.Context(), directory, Change{Leaving: new(true)})
-	requireNoError(t, os.WriteFile(path, original, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, original, 0o600))
 	if status, err := Control(t.Context(), directory, Change{}); wrongTokenErr == nil || err != nil || status.Leaving {
 		t.Fatalf("a wrong token returned %v and left status %+v, %v", wrongTokenErr, status, err)
 	}
@@ -76,16 +77,16 @@ func TestLeaveEndsOnlyAfterEveryShardReports(t *testing.T) {
 	startPeer(t, directory, invitation)
 	c.waitForLinks(c.addresses...)
 	_, err := Control(t.Context(), directory, Change{Leaving: new(true)})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	g := c.gateways[c.addresses[0]]
 	for shard := range uint32(2) {
 		_, err = wire.PollReleases.Call(t.Context(), g, &wire.PollReleasesRequest{Shard: shard, ShardCount: 2, HeldVolumeCount: int64(shard)})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if status, err := Control(t.Context(), directory, Change{}); err != nil || !status.Running {
 			t.Fatalf("after the report of shard %d, status is %+v, %v", shard, status, err)
 		}
 	}
-	waitUntil(t, "the directory is empty", func() bool {
+	testutil.WaitUntil(t, "the directory is empty", func() bool {
 		// The peer may stop before it responds.
 		_, _ = wire.PollReleases.Call(t.Context(), g.conn.Load(), &wire.PollReleasesRequest{Shard: 1, ShardCount: 2})
 		entries, err := os.ReadDir(directory)
@@ -100,13 +101,13 @@ func TestPeerReconnectsAfterAddressChange(t *testing.T) {
 	c.addresses[0] = address
 	invitation, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
 	startPeer(t, t.TempDir(), invitation)
-	waitUntil(t, "the peer is linked", g.isLinked)
+	testutil.WaitUntil(t, "the peer is linked", g.isLinked)
 	for range 2 {
 		previous := g.conn.Load()
 		changeAddress()
-		waitUntil(t, fmt.Sprint("a link replaces the one from ", previous.RemoteAddr()), func() bool { return g.conn.Load() != previous })
+		testutil.WaitUntil(t, fmt.Sprint("a link replaces the one from ", previous.RemoteAddr()), func() bool { return g.conn.Load() != previous })
 		_, err := wire.Inventory.Call(t.Context(), g, &wire.InventoryRequest{})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }
 

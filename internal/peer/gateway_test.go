@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func newFakeCluster(t *testing.T, gatewayCount int) *fakeCluster {
 	var starts []func()
 	for range gatewayCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		g := &fakeGateway{cluster: c, address: listener.Addr().String()}
 		c.gateways[g.address], c.addresses = g, append(c.addresses, g.address)
 		starts = append(starts, func() { _ = link.Serve(t.Context(), listener, c.authority.NewServerTLS(), g.acceptConnection) })
@@ -107,7 +108,7 @@ func (g *fakeGateway) isLinked() bool { return g.conn.Load() != nil && g.conn.Lo
 
 // Call retries across reconnections, which a loaded machine can cause.
 func (g *fakeGateway) Call(ctx context.Context, request link.Request) (response link.Response, err error) {
-	waitUntil(g.cluster.t, "a call reaches the peer", func() bool {
+	testutil.WaitUntil(g.cluster.t, "a call reaches the peer", func() bool {
 		if !g.isLinked() {
 			return false
 		}
@@ -124,7 +125,7 @@ func (c *fakeCluster) invite() (text string, id uint64) {
 
 func (c *fakeCluster) waitForLinks(addresses ...string) {
 	c.t.Helper()
-	waitUntil(c.t, "exactly the expected gateways are linked", func() bool {
+	testutil.WaitUntil(c.t, "exactly the expected gateways are linked", func() bool {
 		linkedCount := 0
 		for _, g := range c.gateways {
 			if g.isLinked() {
@@ -155,20 +156,4 @@ func startPeer(t *testing.T, directory, invitation string) (stop func()) {
 	stop = func() { cancel(); peer.Wait() }
 	t.Cleanup(stop)
 	return stop
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }

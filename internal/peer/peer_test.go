@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -34,9 +35,9 @@ func TestPeerServesFilesAndRestartsWithoutInvitation(t *testing.T) {
 	_, _, err := wire.Append.CallWithPayload(ctx, g, &wire.AppendRequest{
 		VolumeId: 1, Placement: 1, File: file, Staged: true, PayloadCrc32C: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)),
 	}, data)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = wire.Activate.Call(ctx, g, placement)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expectRunError(t, directory, "", "in use")
 	stop()
 
@@ -52,7 +53,7 @@ func TestPeerServesFilesAndRestartsWithoutInvitation(t *testing.T) {
 		t.Fatalf("Inspect returned %v, %v", copies, err)
 	}
 	_, err = wire.DropVolume.Call(ctx, g, placement)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, _, err := wire.Read.CallWithPayload(ctx, g, read, nil); link.GetCode(err) != link.CodeNotFound {
 		t.Fatalf("Read after DropVolume returned %v", err)
 	}
@@ -70,7 +71,7 @@ func TestLinksFailOverAndReturnToPreferredGateways(t *testing.T) {
 
 	first, second := c.gateways[ranked[0]], c.gateways[ranked[1]]
 	first.isRefusing.Store(true)
-	requireNoError(t, first.conn.Load().Close())
+	testutil.RequireNoError(t, first.conn.Load().Close())
 	c.waitForLinks(ranked[1], ranked[2])
 	second.isRefusing.Store(true)
 	second.isSilent.Store(true)
@@ -96,7 +97,7 @@ func TestPingAddsGateway(t *testing.T) {
 	c.addresses = addresses[:1]
 	invitation, _ := c.invite()
 	startPeer(t, t.TempDir(), invitation)
-	waitUntil(t, "the added gateway is linked", func() bool {
+	testutil.WaitUntil(t, "the added gateway is linked", func() bool {
 		_, err := wire.Ping.Call(t.Context(), c.gateways[addresses[0]], &wire.PingRequest{GatewayAddresses: addresses})
 		return err == nil && c.gateways[addresses[1]].isLinked()
 	})
@@ -110,10 +111,10 @@ func TestCertificateIsRenewedAndSaved(t *testing.T) {
 	stop()
 	path := filepath.Join(directory, identityFileName)
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c.needsRenewal.Store(true)
 	startPeer(t, directory, "")
-	waitUntil(t, "the identity file changes", func() bool {
+	testutil.WaitUntil(t, "the identity file changes", func() bool {
 		current, err := os.ReadFile(path)
 		return err == nil && !bytes.Equal(current, original)
 	})
@@ -150,17 +151,17 @@ func TestPeerStopsServingWhenDirectoryIsReplaced(t *testing.T) {
 	invitation, _ := c.invite()
 	startPeer(t, directory, invitation)
 	waitForServing := func(expected bool) {
-		waitUntil(t, fmt.Sprint("serving is ", expected), func() bool {
+		testutil.WaitUntil(t, fmt.Sprint("serving is ", expected), func() bool {
 			health, err := wire.Ping.Call(t.Context(), c.gateways[c.addresses[0]], &wire.PingRequest{})
 			return err == nil && health.Serving == expected
 		})
 	}
 	waitForServing(true)
-	requireNoError(t, os.Rename(directory, directory+".old"))
-	requireNoError(t, os.CopyFS(directory, os.DirFS(directory+".old")))
+	testutil.RequireNoError(t, os.Rename(directory, directory+".old"))
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(directory+".old")))
 	waitForServing(false)
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.Rename(directory+".old", directory))
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Rename(directory+".old", directory))
 	waitForServing(true)
 }
 
