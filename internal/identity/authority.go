@@ -68,7 +68,7 @@ type Authority struct {
 	publicKey  ed25519.PublicKey
 	now        func() time.Time
 
-	mu     sync.Mutex
+	mutex  sync.Mutex
 	server serverCertificate
 }
 

@@ -95,8 +95,8 @@ func (a *Authority) Identify(state tls.ConnectionState) (Principal, error) {
 
 // getServerCertificate returns this process's certificate, whose key exists only in memory.
 func (a *Authority) getServerCertificate() (*tls.Certificate, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	now := a.now().Round(0) // Expiry follows the wall clock, so renewal must too.
 	if now.Before(a.server.issuedAt) || !now.Before(a.server.renewAt) {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)

@@ -124,8 +124,8 @@ func (d *daemon) changeSettings(change Change) error {
 	if change == (Change{}) {
 		return nil
 	}
-	d.settingsMu.Lock()
-	defer d.settingsMu.Unlock()
+	d.settingsMutex.Lock()
+	defer d.settingsMutex.Unlock()
 	previous := d.settings.Load()
 	settings := *previous
 	if change.Apply(&settings); settings == *previous {

@@ -190,8 +190,8 @@ func (d *daemon) renewCertificate(ctx context.Context, gateway link.Caller) {
 }
 
 func (d *daemon) updateEnrollment(update func(*enrollment)) {
-	d.enrollmentMu.Lock()
-	defer d.enrollmentMu.Unlock()
+	d.enrollmentMutex.Lock()
+	defer d.enrollmentMutex.Unlock()
 	updated := *d.enrollment.Load()
 	update(&updated)
 	d.enrollment.Store(&updated)

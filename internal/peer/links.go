@@ -188,7 +188,7 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 		if g.isLinked() && g.closeTime.IsZero() {
 			g.closeTime = time.Now().Add(m.heartbeatInterval)
 		}
-		if m.waitUntil(g.closeTime) {
+		if m.scheduleWakeup(g.closeTime) {
 			continue
 		}
 		if g.session != nil {
@@ -198,8 +198,8 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 	}
 }
 
-// waitUntil reports whether deadline is in the future, and if so schedules an update for it.
-func (m *linkManager) waitUntil(deadline time.Time) bool {
+// scheduleWakeup reports whether deadline is in the future, and if so schedules an update for it.
+func (m *linkManager) scheduleWakeup(deadline time.Time) bool {
 	if !time.Now().Before(deadline) {
 		return false
 	}
@@ -218,12 +218,12 @@ func (m *linkManager) connect(ctx context.Context, address string) bool {
 	}
 	g.closeTime = time.Time{}
 	if g.session == nil {
-		if m.waitUntil(g.retryTime) {
+		if m.scheduleWakeup(g.retryTime) {
 			return false
 		}
 		g.session = m.startSession(ctx, address)
 	}
-	return g.isLinked() || (g.failureCount == 0 && m.waitUntil(g.session.startTime.Add(fallbackDelay)))
+	return g.isLinked() || (g.failureCount == 0 && m.scheduleWakeup(g.session.startTime.Add(fallbackDelay)))
 }
 
 func (m *linkManager) startSession(ctx context.Context, address string) *session {

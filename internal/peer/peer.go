@@ -62,14 +62,14 @@ type daemon struct {
 	releaser      releaser
 	stop          context.CancelCauseFunc
 
-	// enrollment is replaced, never modified, with enrollmentMu held. A signal on saveWakeup has it written to disk.
-	enrollment   atomic.Pointer[enrollment]
-	enrollmentMu sync.Mutex
-	saveWakeup   chan struct{}
-	// settings is replaced, never modified, with settingsMu held. A signal on specWakeup has the links declare it.
-	settings   atomic.Pointer[Settings]
-	settingsMu sync.Mutex
-	specWakeup chan struct{}
+	// enrollment is replaced, never modified, with enrollmentMutex held. A signal on saveWakeup has it written to disk.
+	enrollment      atomic.Pointer[enrollment]
+	enrollmentMutex sync.Mutex
+	saveWakeup      chan struct{}
+	// settings is replaced, never modified, with settingsMutex held. A signal on specWakeup has the links declare it.
+	settings      atomic.Pointer[Settings]
+	settingsMutex sync.Mutex
+	specWakeup    chan struct{}
 	// activityWakeup is signalled by requests that allocate buffers.
 	activityWakeup  chan struct{}
 	linkedAddresses atomic.Pointer[[]string]

@@ -26,7 +26,7 @@ var errLeft = errors.New("the peer has left")
 type releaser struct {
 	isActive atomic.Bool
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// excessVolumeIDs are the volumes to release for the quota.
 	excessVolumeIDs []uint64
 	// reports holds each shard's last report since the request changed.
@@ -58,8 +58,8 @@ func selectExcessVolumes(volumes []pack.VolumeUsage, quotaBytes int64) (volumeID
 // resetRelease derives the request from the current settings.
 func (d *daemon) resetRelease() {
 	r := &d.releaser
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	settings := d.settings.Load()
 	r.excessVolumeIDs, r.reports = selectExcessVolumes(d.store.ListUsage(), settings.QuotaBytes), map[uint32]*wire.PollReleasesRequest{}
 	r.isActive.Store(settings.Leaving || len(r.excessVolumeIDs) > 0)
@@ -77,8 +77,8 @@ func (d *daemon) handlePollReleases(_ context.Context, request *wire.PollRelease
 		return nil, link.Errorf(link.CodeInvalid, "shard is %d; expected less than shard_count %d", request.Shard, request.ShardCount)
 	}
 	r := &d.releaser
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.reports[request.Shard] = request
 	settings := d.settings.Load()
 	if settings.Leaving {
@@ -102,7 +102,7 @@ func isEmpty(volumes []pack.VolumeUsage) bool {
 	return !slices.ContainsFunc(volumes, func(volume pack.VolumeUsage) bool { return volume.FileCount > 0 || volume.IsUnavailable })
 }
 
-// isUnlisted reports whether every shard has said that the peer holds none of its volumes. It requires mu.
+// isUnlisted reports whether every shard has said that the peer holds none of its volumes. It requires mutex.
 func (r *releaser) isUnlisted() bool {
 	for _, report := range r.reports {
 		if report.HeldVolumeCount > 0 || int(report.ShardCount) != len(r.reports) {
@@ -114,8 +114,8 @@ func (r *releaser) isUnlisted() bool {
 
 // getWaitReason says why the release is not progressing, or returns "".
 func (r *releaser) getWaitReason() string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.isUnlisted() {
 		return "this disk has copies that are unreadable or that the catalog does not list; ask the archive's operators"
 	}

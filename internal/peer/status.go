@@ -57,11 +57,11 @@ func (d *daemon) getStatus() Status {
 		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
 	}
 	isExcess, progress := map[uint64]bool{}, &ReleaseProgress{WaitReason: d.releaser.getWaitReason()}
-	d.releaser.mu.Lock()
+	d.releaser.mutex.Lock()
 	for _, volumeID := range d.releaser.excessVolumeIDs {
 		isExcess[volumeID] = true
 	}
-	d.releaser.mu.Unlock()
+	d.releaser.mutex.Unlock()
 	for _, volume := range d.store.ListUsage() {
 		status.FileCount += volume.FileCount
 		if volume.ExtentBytes > 0 && (status.Leaving || isExcess[volume.VolumeID]) {
