@@ -153,7 +153,7 @@ func (f *stripeFetch) advanceAttempts(ctx context.Context) bool {
 // hedgeIfSlow sends one more request if the budget allows it and a healthy holder is likely to be faster.
 func (f *stripeFetch) hedgeIfSlow(ctx context.Context, now time.Time, pending *attempt) {
 	scheduler, elapsed := f.gateway.scheduler, now.Sub(pending.startedAt)
-	if f.hasHedged || experiment("NOHEDGE", 0) > 0 || elapsed < pending.duration+time.Duration(float64(pending.transferTime)*experiment("HEDGESLACK", 0.5))+scheduler.getTailLatency() {
+	if f.hasHedged || elapsed < pending.duration+pending.transferTime/2+scheduler.getTailLatency() {
 		return
 	}
 	if next, ok := f.selectHolder(now); ok && next.tier <= tierUncertain && next.duration < elapsed && scheduler.trySpendHedgeTokens() {
@@ -192,11 +192,11 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 		totalServedBytes += candidate.servedBytes
 		candidates = append(candidates, candidate)
 	}
-	maxDetour := experiment("DETOUR", detourSeconds) + experiment("DETOURBYTE", detourSecondsPerByte)*float64(f.chunks.getSealedLength(f.file.size))
+	maxDetour := detourSeconds + detourSecondsPerByte*float64(f.chunks.getSealedLength(f.file.size))
 	for _, candidate := range candidates {
 		// A holder that has served more than the others costs up to twice as much.
 		candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
-		if f.file.stableHolders&(1<<candidate.holderIndex) != 0 && experiment("OLDFAIR", 0) == 0 {
+		if f.file.stableHolders&(1<<candidate.holderIndex) != 0 {
 			candidate.cost += maxDetour
 		}
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {

@@ -60,7 +60,7 @@ func (p *peerState) isOffline() bool {
 // that has vanished.
 func (p *peerState) probeIfQuiet(now time.Time) {
 	g := p.scheduler.gateway
-	if idleTime, ok := g.peers.GetIdleTime(p.id); ok && idleTime < p.scheduler.getProbeDelay() && experiment("ALWAYSPROBE", 0) == 0 {
+	if idleTime, ok := g.peers.GetIdleTime(p.id); ok && idleTime < p.scheduler.getProbeDelay() {
 		// Bytes are arriving on this gateway's own link, which proves as much as an answer.
 		p.recordResult(now.Add(-idleTime), nil)
 		return

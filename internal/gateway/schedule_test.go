@@ -29,10 +29,10 @@ func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.stableHolders = 0b01
 		c.peers[1].spec = &wire.PeerSpec{UplinkBytesPerSecond: 200_000}
+		expectRead(t, g, c.addFile(20, 60_000, 1, 2), nil)
 		for seed := range uint64(20) {
 			expectRead(t, g, c.addFile(seed, 500, 1, 2), nil)
 		}
-		expectRead(t, g, c.addFile(20, 60_000, 1, 2), nil)
 		if stableCount, otherCount := c.peers[0].readCount.Load(), c.peers[1].readCount.Load(); stableCount != 1 || otherCount != 20 {
 			t.Errorf("the stable holder served %d reads and the other %d; expected the large one and the 20 small ones", stableCount, otherCount)
 		}

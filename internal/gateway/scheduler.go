@@ -111,7 +111,6 @@ func (e *tailEstimator) getLatency() time.Duration { return time.Duration(e.nano
 
 // addSample may lose a concurrent update, which only skips a sample.
 func (e *tailEstimator) addSample(sample time.Duration) {
-	tailQuantile := experiment("QUANTILE", tailQuantile)
 	tail, factor := e.getLatency(), 1-tailStep*(1-tailQuantile)
 	if sample > tail {
 		factor = 1 + tailStep*tailQuantile
@@ -126,7 +125,7 @@ func (s *scheduler) earnHedgeToken() {
 }
 
 func (s *scheduler) trySpendHedgeTokens() bool {
-	tokens, hedgeCost := s.hedgeTokens.Load(), int64(experiment("HEDGECOST", hedgeCost))
+	tokens := s.hedgeTokens.Load()
 	return tokens >= hedgeCost && s.hedgeTokens.CompareAndSwap(tokens, tokens-hedgeCost)
 }
 

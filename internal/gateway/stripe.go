@@ -48,10 +48,7 @@ func (f *fetcher) planStripe(chunks chunkRange) *stripeFetch {
 	if limit := chunks.getPrefix(maxStripeChunks); limit != fetch.chunks {
 		// A holder whose uplink is unknown gets the largest stripe.
 		count := int64(min(maxStripeTime.Seconds()/(holder.secondsPerByte*crypt.SealedChunkSize), maxStripeChunks))
-		if experiment("FIXEDSTRIPE", 0) > 0 {
-			fetch.chunks = limit
-			holder, _ = fetch.selectHolder(now)
-		} else if count > 1 {
+		if count > 1 {
 			fetch.chunks.end = min(chunks.first+count, limit.end)
 			holder = fetch.estimateHolder(now, holder.holderIndex)
 		}

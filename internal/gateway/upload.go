@@ -197,13 +197,9 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 // requestTargets calls BeginUpload and adds the targets that are new. New content is written to all of them at once.
 func (s *uploadSession) requestTargets(ctx context.Context) error {
 	sealedSize := crypt.ComputeSealedSize(s.sealer.upload.Size)
-	late := s.gateway.scheduler.latePeers.listLatePeers(time.Now())
-	if experiment("NOLATE", 0) > 0 {
-		late = nil
-	}
 	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, &wire.BeginUploadRequest{
 		Shard: s.shard.index, FileId: s.id[:], SealedSize: sealedSize, FailedPeerIds: s.failedPeerIDs,
-		LatePeerIds: late,
+		LatePeerIds: s.gateway.scheduler.latePeers.listLatePeers(time.Now()),
 	})
 	if err != nil {
 		return err

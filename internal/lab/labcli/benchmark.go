@@ -1,7 +1,10 @@
 package labcli
 
 import (
+	"os"
+	"runtime"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +21,22 @@ peers' disks, and finally reads every acknowledged file through restarted gatewa
 
 Exits with status 1 after any violation.`,
 	}, mainjob.NewBenchmarkOptions())
+}
+
+// shareMachine tunes the Go runtime of the generator and of the servers, which inherit its environment. If each of them
+// assumed that it had every core, their idle threads would spin on the cores that the others need; see
+// journal/main-job.md. GOMAXPROCS overrides the limit.
+func shareMachine() error {
+	const minProcessorCount, machineShare = 4, 4
+	// The generator's own collections would add to the latencies that it measures.
+	debug.SetGCPercent(400)
+	if os.Getenv("GOMAXPROCS") != "" {
+		return nil
+	}
+	available := runtime.GOMAXPROCS(0)
+	count := min(available, max(available/machineShare, minProcessorCount))
+	runtime.GOMAXPROCS(count)
+	return os.Setenv("GOMAXPROCS", strconv.Itoa(count))
 }
 
 // configureMainJob gives command the benchmark's flags and action, with options as the defaults.
@@ -38,8 +57,9 @@ func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Co
 		if err := options.Validate(); err != nil {
 			return cliutil.WithExitCode(cliutil.ExitUsage, err)
 		}
-		// The generator's own collections would add to the latencies that it measures.
-		debug.SetGCPercent(400)
+		if err := shareMachine(); err != nil {
+			return err
+		}
 		options.Logger = newProgressLogger(command)
 		report, err := mainjob.Run(command.Context(), options)
 		if err != nil {
