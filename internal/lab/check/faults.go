@@ -84,7 +84,8 @@ func (t *testbed) inject(planned injection, snapshots map[string]string) (heals 
 			added.blocksOutgoing = planned.random.IntN(2) == 0
 			added.blocksIncoming = !added.blocksOutgoing
 		}
-		removePartition := t.network.addPartition(added)
+		// Half of the partitions end for all connections at once.
+		removePartition := t.network.addPartition(added, max(0, drawDuration(planned.random, -maxRetransmissionDelay, maxRetransmissionDelay)))
 		return []heal{func() error { removePartition(); return nil }}, nil
 	}
 	if planned.Kind == faultPowerLoss {

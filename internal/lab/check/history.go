@@ -122,14 +122,15 @@ type Settings struct {
 
 // History is a record of a run, or a part of one. A history file is a gob stream of parts.
 type History struct {
-	Version    int
-	Settings   *Settings
-	Gateways   []string
-	Peers      map[string]Peer
-	Operations []Operation
-	Samples    []Sample
-	Listings   []Listing
-	Faults     []Fault
+	Version        int
+	Settings       *Settings
+	Gateways       []string
+	Peers          map[string]Peer
+	Operations     []Operation
+	NameOperations []NameOperation
+	Samples        []Sample
+	Listings       []Listing
+	Faults         []Fault
 }
 
 func (h *History) merge(part *History) {
@@ -143,6 +144,7 @@ func (h *History) merge(part *History) {
 		h.Peers[name] = peer
 	}
 	h.Operations = append(h.Operations, part.Operations...)
+	h.NameOperations = append(h.NameOperations, part.NameOperations...)
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Listings = append(h.Listings, part.Listings...)
 	h.Faults = append(h.Faults, part.Faults...)

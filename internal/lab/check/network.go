@@ -9,14 +9,24 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-const proxyBufferBytes = 32 << 10
+const (
+	proxyBufferBytes = 32 << 10
+	// After a partition, TCP may wait for a retransmission timeout while new connections already work.
+	maxRetransmissionDelay = 4 * time.Second
+	// The bytes that follow such a wait arrive in small segments, so a request is served before its cancellation arrives.
+	slowStartSegmentCount, slowStartSegmentBytes = 200, 128
+)
 
 // partition holds back the bytes between the sides of a fault: those that its nodes send, receive, or both.
 type partition struct {
 	fault                          Fault
 	blocksOutgoing, blocksIncoming bool
+	// While isHealed, only connections from before start remain blocked.
+	start    Time
+	isHealed bool
 }
 
 func (p *partition) blocks(sender, receiver string) bool {
@@ -25,7 +35,7 @@ func (p *partition) blocks(sender, receiver string) bool {
 }
 
 // network runs a TCP proxy on each server's advertised address. As on a real network, bytes that a partition held back
-// arrive late if their connection outlives it.
+// arrive late, even if their sender has closed the connection and repeated the request on another.
 type network struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -37,8 +47,8 @@ type network struct {
 	partitionCount atomic.Int32
 	mutex          sync.Mutex
 	partitions     []*partition
-	// healed is closed and replaced when a partition ends.
-	healed chan struct{}
+	// changed is closed and replaced when partitions changes.
+	changed chan struct{}
 
 	ownersMutex sync.Mutex
 	ownersTime  Time
@@ -47,7 +57,7 @@ type network struct {
 
 func newNetwork(listProcesses func() map[int]string, recordFault func(Fault)) *network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &network{ctx: ctx, cancel: cancel, listProcesses: listProcesses, recordFault: recordFault, healed: make(chan struct{})}
+	return &network{ctx: ctx, cancel: cancel, listProcesses: listProcesses, recordFault: recordFault, changed: make(chan struct{})}
 }
 
 func (n *network) close() {
@@ -55,36 +65,44 @@ func (n *network) close() {
 	n.group.Wait()
 }
 
-// addPartition returns the function that heals it.
-func (n *network) addPartition(added *partition) func() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.partitions = append(n.partitions, added)
-	n.partitionCount.Add(1)
+// addPartition returns the function that heals it: at once for newer connections, and after retransmissionDelay for
+// those that existed at its start.
+func (n *network) addPartition(added *partition, retransmissionDelay time.Duration) func() {
+	n.editPartitions(func() { added.start, n.partitions = getTime(), append(n.partitions, added) })
 	return func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.partitions = slices.DeleteFunc(n.partitions, func(p *partition) bool { return p == added })
-		n.partitionCount.Add(-1)
-		close(n.healed)
-		n.healed = make(chan struct{})
+		n.editPartitions(func() { added.isHealed = true })
+		sleep(n.ctx, retransmissionDelay)
+		n.editPartitions(func() { n.partitions = slices.DeleteFunc(n.partitions, func(p *partition) bool { return p == added }) })
 	}
 }
 
-func (n *network) waitForRoute(sender, receiver func() string) {
+func (n *network) editPartitions(edit func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	edit()
+	n.partitionCount.Store(int32(len(n.partitions)))
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// waitForRoute reports whether it waited for a retransmission.
+func (n *network) waitForRoute(sender, receiver func() string, connectTime Time) (isRetransmitted bool) {
 	for n.partitionCount.Load() > 0 && n.ctx.Err() == nil {
 		from, to := sender(), receiver()
 		n.mutex.Lock()
-		isBlocked, healed := slices.ContainsFunc(n.partitions, func(p *partition) bool { return p.blocks(from, to) }), n.healed
+		index := slices.IndexFunc(n.partitions, func(p *partition) bool { return p.blocks(from, to) && (!p.isHealed || connectTime < p.start) })
+		isRetransmitted = isRetransmitted || index >= 0 && n.partitions[index].isHealed
+		changed := n.changed
 		n.mutex.Unlock()
-		if !isBlocked {
-			return
+		if index < 0 {
+			break
 		}
 		select {
-		case <-healed:
+		case <-changed:
 		case <-n.ctx.Done():
 		}
 	}
+	return isRetransmitted
 }
 
 func (n *network) startProxy(server, advertisedAddress, listenAddress string) error {
@@ -107,6 +125,7 @@ func (n *network) startProxy(server, advertisedAddress, listenAddress string) er
 
 func (n *network) relayConnection(client net.Conn, server, listenAddress string) {
 	defer client.Close()
+	connectTime := getTime()
 	getClient := sync.OnceValue(func() string { return n.findOwner(client) })
 	getServer := func() string { return server }
 	upstream, err := net.Dial("tcp", listenAddress)
@@ -115,13 +134,21 @@ func (n *network) relayConnection(client net.Conn, server, listenAddress string)
 	}
 	closeBoth := func() { client.Close(); upstream.Close() }
 	defer context.AfterFunc(n.ctx, closeBoth)()
+	// A response that the client refuses does not end the connection, because its last requests are still to be delivered.
 	copyBytes := func(source, destination net.Conn, sender, receiver func() string) {
 		defer closeBoth()
 		buffer := make([]byte, proxyBufferBytes)
-		for {
-			count, readErr := source.Read(buffer)
-			n.waitForRoute(sender, receiver)
-			if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+		for slowSegmentCount := 0; ; {
+			limit := len(buffer)
+			if slowSegmentCount > 0 {
+				slowSegmentCount, limit = slowSegmentCount-1, slowStartSegmentBytes
+				time.Sleep(time.Millisecond)
+			}
+			count, readErr := source.Read(buffer[:limit])
+			if n.waitForRoute(sender, receiver, connectTime) {
+				slowSegmentCount = slowStartSegmentCount
+			}
+			if _, err := destination.Write(buffer[:count]); readErr != nil || err != nil && source == client {
 				return
 			}
 		}

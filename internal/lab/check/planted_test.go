@@ -5,6 +5,7 @@ package check
 import (
 	"flag"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func TestShortRun(t *testing.T) {
 	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 6, 10*time.Second, 300, 40
 	options.RecoveryTime, options.ConvergenceTimeout = 30*time.Second, 3*time.Minute
 	report := runBuild(t, options)
-	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy} {
+	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder} {
 		if report.Checks[rule] == 0 {
 			t.Errorf("rule %s never applied", rule)
 		}
@@ -75,14 +76,24 @@ var plantedBugs = []struct {
 	{"NotFoundWithoutCatalog", RuleNotFound, 5, "kill:all-coordinators", []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
+	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, 6, "partition:leader-link", []SourceEdit{
+		{"internal/gateway/gateway.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
+	}},
+	{"DuplicatePutNamesReleasedFile", RuleConvergence, 6, "partition:leader-link", []SourceEdit{
+		{"internal/catalog/names.go", "case t.read(outcomeKey, result) &&", "case false &&"},
+	}},
+	{"FailedNameChangeSucceeds", RuleNameOrder, 5, "kill:all-coordinators", []SourceEdit{
+		{"internal/names/names.go", "{ChangeName: change}})", "{ChangeName: change}})\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+	}},
 	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, "kill:peers", []SourceEdit{
-		{"internal/gateway/lease.go", "range answer.FileIds {", "range answer.FileIds[:0] {"},
+		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, 1, "kill:peers", []SourceEdit{
 		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, "kill:peers", []SourceEdit{
-		{"internal/shardleader/cleanup.go", "l.readManifest(volume.ID, holder.Unremoved,", "l.readManifest(volume.ID, holder.Unremoved.Union(volume.Live),"},
+		{"internal/shardleader/cleanup.go", "cmp.Or(dead, holder.Unremoved)", "cmp.Or(dead, holder.Unremoved).Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, 3, "kill:peers", []SourceEdit{
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
@@ -104,7 +115,7 @@ var plantedBugs = []struct {
 		{"internal/shardleader/inventory.go", "[]byte(expected.Subtract(listed))", "nil"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, 5, "kill:peers", []SourceEdit{
-		{"internal/shardleader/cleanup.go", "VolumeId: volume.ID, Files: files}", "VolumeId: volume.ID, Files: files[:0]}"},
+		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},
 	}},
 }
 
@@ -118,6 +129,10 @@ func TestPlantedBugs(t *testing.T) {
 			options := NewDefaultOptions()
 			options.FirstSeed, options.Scenarios, options.UsesLoopDisks = bug.seed, []string{bug.scenario}, strings.HasPrefix(bug.scenario, faultPowerLoss)
 			options.Duration, options.ConvergenceTimeout, options.ReadRate, options.WriteRate = 25*time.Second, 10*time.Second, 500, 100
+			if strings.HasSuffix(bug.scenario, targetLeaderLink) {
+				// Only a partition that outlasts the connection, and ends with a retransmission delay, makes a duplicate.
+				options.Duration = 90 * time.Second
+			}
 			if options.UsesLoopDisks && os.Geteuid() != 0 {
 				t.Skip("loop disks need root")
 			}
@@ -126,5 +141,16 @@ func TestPlantedBugs(t *testing.T) {
 				t.Errorf("expected a violation of %s; got\n%s", bug.rule, formatReport(t, report))
 			}
 		})
+	}
+}
+
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		for _, edit := range bug.edits {
+			text, err := os.ReadFile(filepath.Join(moduleDirectory, edit.Path))
+			if count := strings.Count(string(text), edit.Old); count != 1 {
+				t.Errorf("%s: %s contains %q %d times (%v); expected once", bug.name, edit.Path, edit.Old, count, err)
+			}
+		}
 	}
 }

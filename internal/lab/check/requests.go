@@ -73,9 +73,8 @@ func (w *Workload) send(r request) int {
 	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
 	response, answer, err := w.exchange(method, url, byteRange, body) //nolint:bodyclose // exchange closes it.
 	operation.End = getTime()
-	var networkError *net.OpError
 	switch {
-	case response == nil && errors.As(err, &networkError) && networkError.Op == "dial":
+	case response == nil && isDialError(err):
 		operation.Status = statusNotSent
 	case err != nil:
 		operation.Message = err.Error()
@@ -95,6 +94,11 @@ func (w *Workload) send(r request) int {
 		w.operationCount.Add(1)
 	}
 	return operation.Status
+}
+
+func isDialError(err error) bool {
+	var networkError *net.OpError
+	return errors.As(err, &networkError) && networkError.Op == "dial"
 }
 
 const truncatedBodyMessage = "the body ended early"

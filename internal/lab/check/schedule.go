@@ -24,6 +24,8 @@ const (
 	targetEverything      = "everything"
 	// targetSite is one node of each server role and a third of the peers.
 	targetSite = "site"
+	// targetLeaderLink is a shard's leader, which a partition separates from the gateways alone, so that it keeps leading.
+	targetLeaderLink = "leader-link"
 )
 
 // scenario is a kind of fault and the set of nodes that it hits.
@@ -43,7 +45,7 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	}
 	add(faultKill, targetAllPeers, targetEverything)
 	for _, kind := range []string{faultPartition, faultOneWay} {
-		add(kind, targetPeers, targetGateway, targetLeader, targetAllCoordinators, targetSite)
+		add(kind, targetPeers, targetGateway, targetLeader, targetAllCoordinators, targetSite, targetLeaderLink)
 	}
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
@@ -90,7 +92,7 @@ func (t *testbed) selectNodes(random *rand.Rand, target string) []string {
 		return t.gateways
 	case targetCoordinator:
 		return drawNodes(random, t.coordinators, 1)
-	case targetLeader:
+	case targetLeader, targetLeaderLink:
 		return []string{t.findLeader(1 + random.IntN(shardCount))}
 	case targetQuorum:
 		return drawNodes(random, t.coordinators, len(t.coordinators)/2+1)
@@ -111,7 +113,9 @@ func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes 
 	}
 	if faultEffects[selected.kind]&cutsLinks != 0 {
 		// Half of the partitions are partial: the nodes lose only one role, or one gateway.
-		if selected.target != targetSite && random.IntN(2) == 0 {
+		if selected.target == targetLeaderLink {
+			planned.Others = t.gateways
+		} else if selected.target != targetSite && random.IntN(2) == 0 {
 			sides := [][]string{t.gateways, t.selectNodes(random, targetGateway)}
 			if !t.isPeer(planned.Nodes[0]) {
 				sides = append(sides, t.coordinators)

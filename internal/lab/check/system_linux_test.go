@@ -41,7 +41,7 @@ func TestPartitionBlocksOneDirection(t *testing.T) {
 		return err
 	}
 
-	removePartition := proxies.addPartition(&partition{fault: Fault{Nodes: []string{"client"}}, blocksOutgoing: true})
+	removePartition := proxies.addPartition(&partition{fault: Fault{Nodes: []string{"client"}}, blocksOutgoing: true}, 0)
 	sendByte(client)
 	sendByte(server)
 	requireNoError(t, receiveByte(client, time.Minute))

@@ -22,6 +22,7 @@ const (
 	RuleRepairStorm     = "repair-storm"
 	RulePhantomCopy     = "phantom-copy"
 	RuleConvergence     = "convergence"
+	RuleNameOrder       = "name-order"
 	RuleCrash           = "crash"
 )
 
@@ -125,6 +126,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		}
 	}
 	v.checkFinalUploads(history.Operations)
+	v.checkNames(history.NameOperations, options.ClockError)
 	return v.report, nil
 }
 
@@ -151,6 +153,8 @@ func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHi
 		if isSuccess(operation.Status) {
 			period.end = operation.End
 			*confirmed = append(*confirmed, period)
+		} else if operation.Status == http.StatusNotFound {
+			period.end = operation.End
 		}
 		*possible = append(*possible, period)
 	}

@@ -26,6 +26,8 @@ const (
 	contendedFileCount    = 16
 	contendedFileLifetime = 250 * time.Millisecond
 	retryDelay            = 20 * time.Millisecond
+	// A delete that took slowDeleteTime may have been retried, and have a duplicate on its way.
+	slowDeleteTime = time.Second
 )
 
 // WorkloadOptions describes the clients of one process.
@@ -48,6 +50,10 @@ type Workload struct {
 	transport      *http.Transport
 	gatewayNames   []string
 	operationCount atomic.Int64
+	// keyCount is the number of names in use. It is zero until their bucket exists.
+	keyCount atomic.Int64
+	// recycled files have one writer at a time, and no write with an unknown outcome.
+	recycled chan *file
 
 	mutex        sync.Mutex
 	createdCount uint64
@@ -63,6 +69,7 @@ type Workload struct {
 // NewWorkload declares the gateways in the history.
 func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
 	w := &Workload{options: options, recorder: recorder, transport: &http.Transport{MaxIdleConnsPerHost: 128, DisableCompression: true}}
+	w.recycled = make(chan *file, writersPerGateway*len(options.Gateways))
 	for index := range options.Gateways {
 		w.gatewayNames = append(w.gatewayNames, fmt.Sprintf("gateway-%d", index))
 	}
@@ -146,7 +153,11 @@ func (w *Workload) Run(ctx context.Context) {
 		return w.readStoredFile(random, gatewayIndex&^1)
 	})
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
+	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
+	startWorkers(writersPerGateway, w.options.WriteRate/2, w.useName)
+	w.createBucket(ctx)
 	for index := 0; sleep(ctx, contendedFileLifetime); index++ {
+		w.keyCount.Add(1)
 		created := w.createFile()
 		w.mutex.Lock()
 		w.contended[index%contendedFileCount], w.reused = created, append(w.reused, created)
@@ -217,6 +228,34 @@ func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 	return status
 }
 
+// deleteAndUploadFile uploads a file again right after its delete. After a slow delete the file is only read, so a
+// late duplicate of that delete shows as a lost file.
+func (w *Workload) deleteAndUploadFile(_ *rand.Rand, gatewayIndex int) int {
+	r := request{method: MethodDelete, gatewayIndex: gatewayIndex}
+	select {
+	case r.file = <-w.recycled:
+	default:
+		r.file = w.createFile()
+	}
+	start := getTime()
+	status := w.send(r)
+	if !isSuccess(status) && status != http.StatusNotFound {
+		return status
+	}
+	isSlow := getTime()-start > slowDeleteTime
+	r.method = MethodPut
+	switch status = w.send(r); {
+	case !isSuccess(status):
+	case isSlow:
+		w.mutex.Lock()
+		w.stored = append(w.stored, r.file)
+		w.mutex.Unlock()
+	default:
+		w.recycled <- r.file
+	}
+	return status
+}
+
 // RunAndAudit sends requests for the duration, and audits after a further delay.
 func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Duration) {
 	loadContext, cancel := context.WithTimeout(ctx, duration)
@@ -226,8 +265,8 @@ func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Du
 	}
 }
 
-// Audit uploads a file through every gateway, reads every file from every gateway, and records every file's holders.
-// It must not overlap Run.
+// Audit uploads a file through every gateway, reads every file from every gateway, records every file's holders, and
+// reads every name. It must not overlap Run.
 func (w *Workload) Audit(ctx context.Context) {
 	defer w.transport.CloseIdleConnections()
 	gatewayCount := len(w.options.Gateways)
@@ -242,6 +281,9 @@ func (w *Workload) Audit(ctx context.Context) {
 					w.send(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
 				}
 				w.recordListing(w.files[index], index%gatewayCount)
+			}
+			for index := int64(worker); index < w.keyCount.Load() && ctx.Err() == nil; index += readersPerGateway {
+				w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, index, worker%gatewayCount)
 			}
 		})
 	}

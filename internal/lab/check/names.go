@@ -1,0 +1,156 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	// Writes go to the newest writtenKeyCount keys, and a key is added every contendedFileLifetime. That bounds the
+	// changes with an unknown outcome of each key, in whose number the search for a linearization is exponential.
+	writtenKeyCount      = 6
+	linearizationTimeout = 10 * time.Second
+	// disksToLoseFile is the number of peers' disks whose faults can destroy an acknowledged file.
+	disksToLoseFile = 3
+)
+
+// NameOperation is one request for a named object, and its answer.
+type NameOperation struct {
+	Key        string
+	Method     Method
+	Start, End Time
+	Status     int
+	// Value is the content that was written or read. It is empty for a delete and for an absent object.
+	Value   string
+	IsAudit bool
+}
+
+func (o NameOperation) isAnswered() bool {
+	return isSuccess(o.Status) || o.Status == http.StatusNotFound
+}
+
+func (w *Workload) getBucketURL(gatewayIndex int) string {
+	return fmt.Sprintf("%s/v1/buckets/check-%d", w.options.Gateways[gatewayIndex], w.options.Seed)
+}
+
+// createBucket retries until the bucket exists or ctx ends.
+func (w *Workload) createBucket(ctx context.Context) {
+	for index := 0; ctx.Err() == nil; index++ {
+		response, _, err := w.exchange(http.MethodPut, w.getBucketURL(index%len(w.options.Gateways)), "", nil) //nolint:bodyclose // exchange closes it.
+		if err == nil && (isSuccess(response.StatusCode) || response.StatusCode == http.StatusConflict) {
+			w.keyCount.Store(writtenKeyCount)
+			return
+		}
+		sleep(ctx, retryDelay)
+	}
+}
+
+func (w *Workload) useName(random *rand.Rand, gatewayIndex int) int {
+	keyCount := w.keyCount.Load()
+	if keyCount == 0 {
+		return statusNotSent
+	}
+	keyIndex, operation := keyCount-1-random.Int64N(writtenKeyCount), NameOperation{Method: MethodGet}
+	switch draw := random.IntN(100); {
+	case draw < 25:
+		operation.Method, operation.Value = MethodPut, fmt.Sprintf("%d-%016x", w.options.Seed, random.Uint64())
+	case draw < 40:
+		// Several keys share this content, so one releases a file that others need.
+		operation.Method, operation.Value = MethodPut, fmt.Sprintf("%d-shared-%d", w.options.Seed, keyCount/writtenKeyCount)
+	case draw < 55:
+		operation.Method = MethodDelete
+	case draw < 65:
+		keyIndex = random.Int64N(keyCount)
+	}
+	return w.sendNameOperation(operation, keyIndex, gatewayIndex)
+}
+
+func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, gatewayIndex int) int {
+	method := map[Method]string{MethodPut: http.MethodPut, MethodDelete: http.MethodDelete, MethodGet: http.MethodGet}[operation.Method]
+	operation.Key, operation.Start = fmt.Sprintf("%d-%d", w.options.Seed, keyIndex), getTime()
+	response, answer, err := w.exchange(method, w.getBucketURL(gatewayIndex)+"/objects/"+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // exchange closes it.
+	if operation.End = getTime(); response == nil && isDialError(err) {
+		return statusNotSent
+	}
+	if err == nil {
+		if operation.Status = response.StatusCode; operation.Method == MethodGet && isSuccess(operation.Status) {
+			operation.Value = string(answer)
+		}
+	}
+	w.recorder.record(func(h *History) { h.NameOperations = append(h.NameOperations, operation) })
+	return operation.Status
+}
+
+// registerModel is one key. The bucket exists throughout, so a change is never answered with 404.
+var registerModel = porcupine.Model{
+	Init: func() any { return "" },
+	Step: func(state, input, _ any) (bool, any) {
+		operation := input.(NameOperation)
+		if operation.Method == MethodGet {
+			return operation.Value == state, state
+		}
+		return operation.Status != http.StatusNotFound, operation.Value
+	},
+}
+
+// checkNames requires that each key is linearizable, and readable in the last audit.
+func (v *verifier) checkNames(operations []NameOperation, clockError time.Duration) {
+	slices.SortFunc(operations, func(a, b NameOperation) int { return cmp.Compare(a.Start, b.Start) })
+	operationsByKey, alteredPeers := map[string][]NameOperation{}, map[string]bool{}
+	for _, operation := range operations {
+		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
+		v.report.Answers["named "+operation.Method.String()+" "+describeStatus(operation.Status)]++
+	}
+	for peer := range v.peers {
+		if v.hasFault(peer, altersDisk, minTime, maxTime) {
+			alteredPeers[peer] = true
+		}
+	}
+	for _, key := range listSortedKeys(operationsByKey) {
+		history := operationsByKey[key]
+		last := history[len(history)-1]
+		describe := func() string { return "key " + key + ":" + v.describeNameOperations(history) }
+		if last.IsAudit && len(alteredPeers) < disksToLoseFile {
+			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
+		}
+		if result := porcupine.CheckOperationsTimeout(registerModel, convertNameOperations(history, clockError), linearizationTimeout); result == porcupine.Unknown {
+			v.report.Paths["keys whose search for a linearization timed out"]++
+		} else {
+			v.require(RuleNameOrder, result == porcupine.Ok, 0, history[0].Start, describe)
+		}
+	}
+}
+
+// convertNameOperations omits failed reads, and failed puts whose value no read returned.
+func convertNameOperations(history []NameOperation, clockError time.Duration) (converted []porcupine.Operation) {
+	readValues := map[string]bool{}
+	for _, operation := range history {
+		if operation.Method == MethodGet && operation.isAnswered() {
+			readValues[operation.Value] = true
+		}
+	}
+	for _, operation := range history {
+		end := operation.End + clockError
+		if !operation.isAnswered() {
+			if end = maxTime; operation.Method == MethodGet || !readValues[operation.Value] {
+				continue
+			}
+		}
+		converted = append(converted, porcupine.Operation{Input: operation, Call: int64(operation.Start - clockError), Return: int64(end)})
+	}
+	return converted
+}
+
+func (v *verifier) describeNameOperations(history []NameOperation) (text string) {
+	for _, o := range history {
+		text += fmt.Sprintf(" %v %q from %.3f to %.3f s, status %d;", o.Method, o.Value, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status)
+	}
+	return text
+}
