@@ -126,8 +126,3 @@ func (g *Group) findExport(exportID uint64) *openExport {
 	defer g.exports.mutex.Unlock()
 	return g.exports.byID[exportID]
 }
-
-// DecodeRecords passes each key and value of a chunk's records to visit. No key is empty.
-func DecodeRecords(records []byte, visit func(key, value []byte) error) error {
-	return decodeSnapshotPayload(records, visit)
-}

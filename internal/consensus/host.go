@@ -29,7 +29,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 512 << 20
+	// blockCacheBytes is the size of the block cache that all replicas share.
+	blockCacheBytes = 512 << 20
 	// bootstrapTimeout bounds Bootstrap's wait for a leader to fill a replica that already exists.
 	bootstrapTimeout = 10 * time.Second
 )
@@ -54,8 +55,6 @@ type Config struct {
 	Logger             *slog.Logger
 	// TrustDisk skips the recovery survey for the replicas found on disk. If the disk is old, committed commands are lost.
 	TrustDisk bool
-	// CacheBytes is the size of the block cache that all replicas share. Zero means 512 MiB.
-	CacheBytes int64
 	// NewStateMachine is called each time that a replica is opened or created.
 	NewStateMachine func(groupID uint32) StateMachine
 	// Lead, if set, runs in its own goroutine while the replica leads and has applied an entry of its term.
@@ -106,7 +105,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	}
 	h := &Host{
 		config:     config,
-		cache:      pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		cache:      pebble.NewCache(blockCacheBytes),
 		groups:     map[uint32]*Group{},
 		imports:    map[uint32]*stagedImport{},
 		tombstones: map[uint32]*consensuspb.Membership{},

@@ -33,7 +33,7 @@ func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
 	if staged == nil || staged.isComplete || staged.transferID != importID || staged.nextSequence != chunk.Sequence {
 		return link.Errorf(link.CodeAborted, "chunk %d of import %x of group %d is not the expected chunk", chunk.Sequence, importID, groupID)
 	}
-	err := decodeSnapshotPayload(chunk.Records, staged.addRecord)
+	err := DecodeRecords(chunk.Records, staged.addRecord)
 	if err == nil && chunk.IsLast {
 		err = staged.finishTable()
 	}
@@ -42,6 +42,27 @@ func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
 	}
 	staged.nextSequence, staged.isComplete = chunk.Sequence+1, chunk.IsLast
 	return nil
+}
+
+// importChunkBytes is the size at which ImportRecords passes a chunk on.
+const importChunkBytes = 1 << 20
+
+// ImportRecords stages, as one import, the state machine's keys and values that produce writes in key order.
+func (h *Host) ImportRecords(groupID uint32, importID uint64, produce func(write func(key, value []byte) error) error) error {
+	var chunk Chunk
+	err := produce(func(key, value []byte) error {
+		if chunk.Records = appendField(appendField(chunk.Records, key), value); len(chunk.Records) < importChunkBytes {
+			return nil
+		}
+		err := h.ImportChunk(groupID, importID, chunk)
+		chunk = Chunk{Sequence: chunk.Sequence + 1, Records: chunk.Records[:0]}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	chunk.IsLast = true
+	return h.ImportChunk(groupID, importID, chunk)
 }
 
 // beginImport requires importMutex.

@@ -94,7 +94,7 @@ func FuzzDecodeSnapshotPayload(f *testing.F) {
 	f.Add(appendField(appendField(nil, []byte{hardStatePrefix}), nil))
 	f.Add(bytes.Repeat([]byte{0xff}, 12))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_ = decodeSnapshotPayload(payload, func(key, _ []byte) error {
+		_ = DecodeRecords(payload, func(key, _ []byte) error {
 			if key[0] < firstStatePrefix {
 				t.Fatalf("reserved key %x was accepted", key)
 			}

@@ -76,8 +76,8 @@ func (s *stagedSnapshot) finishTable() error {
 	return table.Close()
 }
 
-// decodeSnapshotPayload passes each key and value in payload to visit.
-func decodeSnapshotPayload(payload []byte, visit func(key, value []byte) error) (err error) {
+// DecodeRecords passes each key and value of a snapshot chunk or of Chunk.Records to visit. No key is empty.
+func DecodeRecords(payload []byte, visit func(key, value []byte) error) (err error) {
 	for len(payload) > 0 {
 		var key, value []byte
 		if key, payload, err = cutField(payload); err != nil {
@@ -129,7 +129,7 @@ func (g *Group) receiveSnapshotChunk(ctx context.Context, chunk *consensuspb.Sna
 		return link.Errorf(link.CodeAborted, "chunk %d of snapshot transfer %x is not the expected chunk", chunk.Sequence, chunk.TransferId)
 	}
 	staged.nextSequence, staged.updatedAt = chunk.Sequence+1, time.Now()
-	err := decodeSnapshotPayload(payload, staged.addRecord)
+	err := DecodeRecords(payload, staged.addRecord)
 	if err == nil && !chunk.IsLast {
 		return nil
 	}
