@@ -1,0 +1,33 @@
+package e2e
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+func TestPackageBoundaries(t *testing.T) {
+	const module = "github.com/selwyn-commons/holdfast/"
+	// Each value lists prefixes of the paths that the package must not import, directly or indirectly.
+	for name, forbiddenPrefixes := range map[string][]string{
+		"client":               {"internal/"},
+		"cmd/holdfast":         {"internal/lab/", "internal/testutil", "internal/liveness/livenesstest"},
+		"internal/peer":        {"internal/catalog", "internal/consensus", "internal/gateway", "internal/hub", "internal/policy"},
+		"internal/gatewayd":    {"internal/catalog", "internal/consensus", "internal/pack", "internal/policy"},
+		"internal/coordinator": {"internal/gateway", "internal/hub", "internal/pack"},
+		"internal/catalog":     {"internal/consensus", "internal/policy"},
+		"internal/consensus":   {"internal/catalog", "internal/wire"},
+	} {
+		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+name).Output()
+		testutil.RequireNoError(t, err)
+		for path := range strings.FieldsSeq(string(output)) {
+			for _, prefix := range forbiddenPrefixes {
+				if strings.HasPrefix(path, module+prefix) {
+					t.Errorf("package %s depends on %s", name, path)
+				}
+			}
+		}
+	}
+}
