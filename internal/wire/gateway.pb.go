@@ -489,6 +489,68 @@ func (x *LastSeenResponse) GetAbsenceMs() int64 {
 	return 0
 }
 
+// ReadSegmentRequest asks the gateway that caches a file for plaintext within one aligned 1 MiB segment.
+// The response's payload is the bytes.
+type ReadSegmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSegmentRequest) Reset() {
+	*x = ReadSegmentRequest{}
+	mi := &file_wire_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSegmentRequest) ProtoMessage() {}
+
+func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
+func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadSegmentRequest) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *ReadSegmentRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadSegmentRequest) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 var File_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_wire_gateway_proto_rawDesc = "" +
@@ -526,7 +588,11 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10LastSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
 	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\\\n" +
+	"\x12ReadSegmentRequest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06lengthB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once
@@ -540,7 +606,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 	return file_wire_gateway_proto_rawDescData
 }
 
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_gateway_proto_goTypes = []any{
 	(*WatchPresenceRequest)(nil),  // 0: holdfast.wire.WatchPresenceRequest
 	(*WatchPresenceResponse)(nil), // 1: holdfast.wire.WatchPresenceResponse
@@ -549,20 +615,21 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*CopyFilesResponse)(nil),     // 4: holdfast.wire.CopyFilesResponse
 	(*LastSeenRequest)(nil),       // 5: holdfast.wire.LastSeenRequest
 	(*LastSeenResponse)(nil),      // 6: holdfast.wire.LastSeenResponse
-	(*PeerSpec)(nil),              // 7: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 8: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 9: holdfast.wire.FileEntry
+	(*ReadSegmentRequest)(nil),    // 7: holdfast.wire.ReadSegmentRequest
+	(*PeerSpec)(nil),              // 8: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 9: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 10: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
-	2, // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	7, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	8, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	9, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
+	8,  // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	9,  // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	10, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -577,7 +644,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1338,6 +1338,130 @@ func (x *LocatedFile) GetFile() *FileEntry {
 	return nil
 }
 
+// PollReleasesRequest reports a shard's progress to a peer whose health has releasing set.
+type PollReleasesRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The shard's volumes that still have the peer as a holder.
+	HeldVolumeCount int64 `protobuf:"varint,3,opt,name=held_volume_count,json=heldVolumeCount,proto3" json:"held_volume_count,omitempty"`
+	// Why a release cannot proceed; empty if none is blocked.
+	WaitReason    string `protobuf:"bytes,4,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollReleasesRequest) Reset() {
+	*x = PollReleasesRequest{}
+	mi := &file_wire_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollReleasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollReleasesRequest) ProtoMessage() {}
+
+func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollReleasesRequest.ProtoReflect.Descriptor instead.
+func (*PollReleasesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PollReleasesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PollReleasesRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *PollReleasesRequest) GetHeldVolumeCount() int64 {
+	if x != nil {
+		return x.HeldVolumeCount
+	}
+	return 0
+}
+
+func (x *PollReleasesRequest) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+type PollReleasesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peer is leaving, and asks for the release of every volume.
+	AllVolumes    bool     `protobuf:"varint,1,opt,name=all_volumes,json=allVolumes,proto3" json:"all_volumes,omitempty"`
+	VolumeIds     []uint64 `protobuf:"fixed64,2,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollReleasesResponse) Reset() {
+	*x = PollReleasesResponse{}
+	mi := &file_wire_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollReleasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollReleasesResponse) ProtoMessage() {}
+
+func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollReleasesResponse.ProtoReflect.Descriptor instead.
+func (*PollReleasesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PollReleasesResponse) GetAllVolumes() bool {
+	if x != nil {
+		return x.AllVolumes
+	}
+	return false
+}
+
+func (x *PollReleasesResponse) GetVolumeIds() []uint64 {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
 var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
@@ -1434,7 +1558,19 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\"X\n" +
 	"\vLocatedFile\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12,\n" +
-	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04fileB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\"\x99\x01\n" +
+	"\x13PollReleasesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12*\n" +
+	"\x11held_volume_count\x18\x03 \x01(\x03R\x0fheldVolumeCount\x12\x1f\n" +
+	"\vwait_reason\x18\x04 \x01(\tR\n" +
+	"waitReason\"V\n" +
+	"\x14PollReleasesResponse\x12\x1f\n" +
+	"\vall_volumes\x18\x01 \x01(\bR\n" +
+	"allVolumes\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x02 \x03(\x06R\tvolumeIdsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_peer_proto_rawDescOnce sync.Once
@@ -1448,31 +1584,33 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_peer_proto_goTypes = []any{
-	(*Empty)(nil),             // 0: holdfast.wire.Empty
-	(*PeerSpec)(nil),          // 1: holdfast.wire.PeerSpec
-	(*EnrollRequest)(nil),     // 2: holdfast.wire.EnrollRequest
-	(*EnrollResponse)(nil),    // 3: holdfast.wire.EnrollResponse
-	(*HelloRequest)(nil),      // 4: holdfast.wire.HelloRequest
-	(*HelloResponse)(nil),     // 5: holdfast.wire.HelloResponse
-	(*PeerHealth)(nil),        // 6: holdfast.wire.PeerHealth
-	(*PingRequest)(nil),       // 7: holdfast.wire.PingRequest
-	(*FileEntry)(nil),         // 8: holdfast.wire.FileEntry
-	(*ReadRequest)(nil),       // 9: holdfast.wire.ReadRequest
-	(*ReadResponse)(nil),      // 10: holdfast.wire.ReadResponse
-	(*AppendRequest)(nil),     // 11: holdfast.wire.AppendRequest
-	(*AppendResponse)(nil),    // 12: holdfast.wire.AppendResponse
-	(*RemoveRequest)(nil),     // 13: holdfast.wire.RemoveRequest
-	(*PlacementRequest)(nil),  // 14: holdfast.wire.PlacementRequest
-	(*InventoryRequest)(nil),  // 15: holdfast.wire.InventoryRequest
-	(*InventoryResponse)(nil), // 16: holdfast.wire.InventoryResponse
-	(*VolumeInventory)(nil),   // 17: holdfast.wire.VolumeInventory
-	(*ListFilesRequest)(nil),  // 18: holdfast.wire.ListFilesRequest
-	(*ListFilesResponse)(nil), // 19: holdfast.wire.ListFilesResponse
-	(*LocateRequest)(nil),     // 20: holdfast.wire.LocateRequest
-	(*LocateResponse)(nil),    // 21: holdfast.wire.LocateResponse
-	(*LocatedFile)(nil),       // 22: holdfast.wire.LocatedFile
+	(*Empty)(nil),                // 0: holdfast.wire.Empty
+	(*PeerSpec)(nil),             // 1: holdfast.wire.PeerSpec
+	(*EnrollRequest)(nil),        // 2: holdfast.wire.EnrollRequest
+	(*EnrollResponse)(nil),       // 3: holdfast.wire.EnrollResponse
+	(*HelloRequest)(nil),         // 4: holdfast.wire.HelloRequest
+	(*HelloResponse)(nil),        // 5: holdfast.wire.HelloResponse
+	(*PeerHealth)(nil),           // 6: holdfast.wire.PeerHealth
+	(*PingRequest)(nil),          // 7: holdfast.wire.PingRequest
+	(*FileEntry)(nil),            // 8: holdfast.wire.FileEntry
+	(*ReadRequest)(nil),          // 9: holdfast.wire.ReadRequest
+	(*ReadResponse)(nil),         // 10: holdfast.wire.ReadResponse
+	(*AppendRequest)(nil),        // 11: holdfast.wire.AppendRequest
+	(*AppendResponse)(nil),       // 12: holdfast.wire.AppendResponse
+	(*RemoveRequest)(nil),        // 13: holdfast.wire.RemoveRequest
+	(*PlacementRequest)(nil),     // 14: holdfast.wire.PlacementRequest
+	(*InventoryRequest)(nil),     // 15: holdfast.wire.InventoryRequest
+	(*InventoryResponse)(nil),    // 16: holdfast.wire.InventoryResponse
+	(*VolumeInventory)(nil),      // 17: holdfast.wire.VolumeInventory
+	(*ListFilesRequest)(nil),     // 18: holdfast.wire.ListFilesRequest
+	(*ListFilesResponse)(nil),    // 19: holdfast.wire.ListFilesResponse
+	(*LocateRequest)(nil),        // 20: holdfast.wire.LocateRequest
+	(*LocateResponse)(nil),       // 21: holdfast.wire.LocateResponse
+	(*LocatedFile)(nil),          // 22: holdfast.wire.LocatedFile
+	(*PollReleasesRequest)(nil),  // 23: holdfast.wire.PollReleasesRequest
+	(*PollReleasesResponse)(nil), // 24: holdfast.wire.PollReleasesResponse
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.HelloRequest.spec:type_name -> holdfast.wire.PeerSpec
@@ -1503,7 +1641,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,7 +74,7 @@ func (x CopyReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CopyReport_Kind.Descriptor instead.
 func (CopyReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_shard_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // LookupRequest finds a file. Any replica reports a file that it has; only the leader reports an absent one.
@@ -243,6 +243,104 @@ func (x *LookupResponse) GetReferenceVersion() uint64 {
 	return 0
 }
 
+// LookupBatchRequest reads any replica's state without confirming that it is current.
+type LookupBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileIds       [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupBatchRequest) Reset() {
+	*x = LookupBatchRequest{}
+	mi := &file_wire_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupBatchRequest) ProtoMessage() {}
+
+func (x *LookupBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupBatchRequest.ProtoReflect.Descriptor instead.
+func (*LookupBatchRequest) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LookupBatchRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LookupBatchRequest) GetFileIds() [][]byte {
+	if x != nil {
+		return x.FileIds
+	}
+	return nil
+}
+
+type LookupBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element for each file. One that is not found proves nothing: only Lookup establishes absence.
+	Files         []*LookupResponse `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupBatchResponse) Reset() {
+	*x = LookupBatchResponse{}
+	mi := &file_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupBatchResponse) ProtoMessage() {}
+
+func (x *LookupBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupBatchResponse.ProtoReflect.Descriptor instead.
+func (*LookupBatchResponse) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LookupBatchResponse) GetFiles() []*LookupResponse {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 // FileVersion is the state of a file that a lookup saw. The zero value is an absent file.
 type FileVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -256,7 +354,7 @@ type FileVersion struct {
 
 func (x *FileVersion) Reset() {
 	*x = FileVersion{}
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +366,7 @@ func (x *FileVersion) String() string {
 func (*FileVersion) ProtoMessage() {}
 
 func (x *FileVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +379,7 @@ func (x *FileVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
 func (*FileVersion) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileVersion) GetVolumeId() uint64 {
@@ -321,7 +419,7 @@ type BeginUploadRequest struct {
 
 func (x *BeginUploadRequest) Reset() {
 	*x = BeginUploadRequest{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +431,7 @@ func (x *BeginUploadRequest) String() string {
 func (*BeginUploadRequest) ProtoMessage() {}
 
 func (x *BeginUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +444,7 @@ func (x *BeginUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUploadRequest.ProtoReflect.Descriptor instead.
 func (*BeginUploadRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BeginUploadRequest) GetShard() uint32 {
@@ -400,7 +498,7 @@ type BeginUploadResponse struct {
 
 func (x *BeginUploadResponse) Reset() {
 	*x = BeginUploadResponse{}
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +510,7 @@ func (x *BeginUploadResponse) String() string {
 func (*BeginUploadResponse) ProtoMessage() {}
 
 func (x *BeginUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +523,7 @@ func (x *BeginUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUploadResponse.ProtoReflect.Descriptor instead.
 func (*BeginUploadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginUploadResponse) GetVolumeId() uint64 {
@@ -485,7 +583,7 @@ type UploadTarget struct {
 
 func (x *UploadTarget) Reset() {
 	*x = UploadTarget{}
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +595,7 @@ func (x *UploadTarget) String() string {
 func (*UploadTarget) ProtoMessage() {}
 
 func (x *UploadTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +608,7 @@ func (x *UploadTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
 func (*UploadTarget) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadTarget) GetPeerId() uint64 {
@@ -573,7 +671,7 @@ type CommitUploadRequest struct {
 
 func (x *CommitUploadRequest) Reset() {
 	*x = CommitUploadRequest{}
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +683,7 @@ func (x *CommitUploadRequest) String() string {
 func (*CommitUploadRequest) ProtoMessage() {}
 
 func (x *CommitUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +696,7 @@ func (x *CommitUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUploadRequest.ProtoReflect.Descriptor instead.
 func (*CommitUploadRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitUploadRequest) GetShard() uint32 {
@@ -652,7 +750,7 @@ type CommitUploadResponse struct {
 
 func (x *CommitUploadResponse) Reset() {
 	*x = CommitUploadResponse{}
-	mi := &file_wire_shard_proto_msgTypes[7]
+	mi := &file_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +762,7 @@ func (x *CommitUploadResponse) String() string {
 func (*CommitUploadResponse) ProtoMessage() {}
 
 func (x *CommitUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[7]
+	mi := &file_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +775,7 @@ func (x *CommitUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUploadResponse.ProtoReflect.Descriptor instead.
 func (*CommitUploadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitUploadResponse) GetCreated() bool {
@@ -700,7 +798,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_wire_shard_proto_msgTypes[8]
+	mi := &file_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +810,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[8]
+	mi := &file_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +823,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GenerationRequest) GetShard() uint32 {
@@ -767,7 +865,7 @@ type ReportCopiesRequest struct {
 
 func (x *ReportCopiesRequest) Reset() {
 	*x = ReportCopiesRequest{}
-	mi := &file_wire_shard_proto_msgTypes[9]
+	mi := &file_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +877,7 @@ func (x *ReportCopiesRequest) String() string {
 func (*ReportCopiesRequest) ProtoMessage() {}
 
 func (x *ReportCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[9]
+	mi := &file_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +890,7 @@ func (x *ReportCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCopiesRequest.ProtoReflect.Descriptor instead.
 func (*ReportCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportCopiesRequest) GetShard() uint32 {
@@ -823,7 +921,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_wire_shard_proto_msgTypes[10]
+	mi := &file_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +933,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[10]
+	mi := &file_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +946,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyReport) GetKind() CopyReport_Kind {
@@ -902,7 +1000,7 @@ type DeleteFileRequest struct {
 
 func (x *DeleteFileRequest) Reset() {
 	*x = DeleteFileRequest{}
-	mi := &file_wire_shard_proto_msgTypes[11]
+	mi := &file_wire_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1012,7 @@ func (x *DeleteFileRequest) String() string {
 func (*DeleteFileRequest) ProtoMessage() {}
 
 func (x *DeleteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[11]
+	mi := &file_wire_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1025,7 @@ func (x *DeleteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFileRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFileRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{11}
+	return file_wire_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteFileRequest) GetShard() uint32 {
@@ -967,7 +1065,7 @@ type DeleteFileResponse struct {
 
 func (x *DeleteFileResponse) Reset() {
 	*x = DeleteFileResponse{}
-	mi := &file_wire_shard_proto_msgTypes[12]
+	mi := &file_wire_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1077,7 @@ func (x *DeleteFileResponse) String() string {
 func (*DeleteFileResponse) ProtoMessage() {}
 
 func (x *DeleteFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[12]
+	mi := &file_wire_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1090,7 @@ func (x *DeleteFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFileResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFileResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{12}
+	return file_wire_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteFileResponse) GetFound() bool {
@@ -1019,7 +1117,7 @@ type WatchDeletesRequest struct {
 
 func (x *WatchDeletesRequest) Reset() {
 	*x = WatchDeletesRequest{}
-	mi := &file_wire_shard_proto_msgTypes[13]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1129,7 @@ func (x *WatchDeletesRequest) String() string {
 func (*WatchDeletesRequest) ProtoMessage() {}
 
 func (x *WatchDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[13]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1142,7 @@ func (x *WatchDeletesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDeletesRequest.ProtoReflect.Descriptor instead.
 func (*WatchDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{13}
+	return file_wire_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchDeletesRequest) GetShard() uint32 {
@@ -1098,7 +1196,7 @@ type WatchDeletesResponse struct {
 
 func (x *WatchDeletesResponse) Reset() {
 	*x = WatchDeletesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[14]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1208,7 @@ func (x *WatchDeletesResponse) String() string {
 func (*WatchDeletesResponse) ProtoMessage() {}
 
 func (x *WatchDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[14]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1221,7 @@ func (x *WatchDeletesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDeletesResponse.ProtoReflect.Descriptor instead.
 func (*WatchDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{14}
+	return file_wire_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchDeletesResponse) GetEpoch() uint32 {
@@ -1171,7 +1269,7 @@ type ListCopiesResponse struct {
 
 func (x *ListCopiesResponse) Reset() {
 	*x = ListCopiesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[15]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1281,7 @@ func (x *ListCopiesResponse) String() string {
 func (*ListCopiesResponse) ProtoMessage() {}
 
 func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[15]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1294,7 @@ func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{15}
+	return file_wire_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCopiesResponse) GetFound() bool {
@@ -1226,7 +1324,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_wire_shard_proto_msgTypes[16]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1336,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[16]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1349,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{16}
+	return file_wire_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Copy) GetPeerId() uint64 {
@@ -1291,7 +1389,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1401,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1414,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{17}
+	return file_wire_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardRequest) GetShard() uint32 {
@@ -1359,7 +1457,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wire_shard_proto_msgTypes[18]
+	mi := &file_wire_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1469,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[18]
+	mi := &file_wire_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1482,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{18}
+	return file_wire_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetFileCount() int64 {
@@ -1509,7 +1607,12 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
-	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"w\n" +
+	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"E\n" +
+	"\x12LookupBatchRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"J\n" +
+	"\x13LookupBatchResponse\x123\n" +
+	"\x05files\x18\x01 \x03(\v2\x1d.holdfast.wire.LookupResponseR\x05files\"w\n" +
 	"\vFileVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -1643,44 +1746,47 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_shard_proto_goTypes = []any{
 	(CopyReport_Kind)(0),         // 0: holdfast.wire.CopyReport.Kind
 	(*LookupRequest)(nil),        // 1: holdfast.wire.LookupRequest
 	(*LookupResponse)(nil),       // 2: holdfast.wire.LookupResponse
-	(*FileVersion)(nil),          // 3: holdfast.wire.FileVersion
-	(*BeginUploadRequest)(nil),   // 4: holdfast.wire.BeginUploadRequest
-	(*BeginUploadResponse)(nil),  // 5: holdfast.wire.BeginUploadResponse
-	(*UploadTarget)(nil),         // 6: holdfast.wire.UploadTarget
-	(*CommitUploadRequest)(nil),  // 7: holdfast.wire.CommitUploadRequest
-	(*CommitUploadResponse)(nil), // 8: holdfast.wire.CommitUploadResponse
-	(*GenerationRequest)(nil),    // 9: holdfast.wire.GenerationRequest
-	(*ReportCopiesRequest)(nil),  // 10: holdfast.wire.ReportCopiesRequest
-	(*CopyReport)(nil),           // 11: holdfast.wire.CopyReport
-	(*DeleteFileRequest)(nil),    // 12: holdfast.wire.DeleteFileRequest
-	(*DeleteFileResponse)(nil),   // 13: holdfast.wire.DeleteFileResponse
-	(*WatchDeletesRequest)(nil),  // 14: holdfast.wire.WatchDeletesRequest
-	(*WatchDeletesResponse)(nil), // 15: holdfast.wire.WatchDeletesResponse
-	(*ListCopiesResponse)(nil),   // 16: holdfast.wire.ListCopiesResponse
-	(*Copy)(nil),                 // 17: holdfast.wire.Copy
-	(*ShardRequest)(nil),         // 18: holdfast.wire.ShardRequest
-	(*ShardStatus)(nil),          // 19: holdfast.wire.ShardStatus
-	(*FileEntry)(nil),            // 20: holdfast.wire.FileEntry
-	(*LocatedFile)(nil),          // 21: holdfast.wire.LocatedFile
+	(*LookupBatchRequest)(nil),   // 3: holdfast.wire.LookupBatchRequest
+	(*LookupBatchResponse)(nil),  // 4: holdfast.wire.LookupBatchResponse
+	(*FileVersion)(nil),          // 5: holdfast.wire.FileVersion
+	(*BeginUploadRequest)(nil),   // 6: holdfast.wire.BeginUploadRequest
+	(*BeginUploadResponse)(nil),  // 7: holdfast.wire.BeginUploadResponse
+	(*UploadTarget)(nil),         // 8: holdfast.wire.UploadTarget
+	(*CommitUploadRequest)(nil),  // 9: holdfast.wire.CommitUploadRequest
+	(*CommitUploadResponse)(nil), // 10: holdfast.wire.CommitUploadResponse
+	(*GenerationRequest)(nil),    // 11: holdfast.wire.GenerationRequest
+	(*ReportCopiesRequest)(nil),  // 12: holdfast.wire.ReportCopiesRequest
+	(*CopyReport)(nil),           // 13: holdfast.wire.CopyReport
+	(*DeleteFileRequest)(nil),    // 14: holdfast.wire.DeleteFileRequest
+	(*DeleteFileResponse)(nil),   // 15: holdfast.wire.DeleteFileResponse
+	(*WatchDeletesRequest)(nil),  // 16: holdfast.wire.WatchDeletesRequest
+	(*WatchDeletesResponse)(nil), // 17: holdfast.wire.WatchDeletesResponse
+	(*ListCopiesResponse)(nil),   // 18: holdfast.wire.ListCopiesResponse
+	(*Copy)(nil),                 // 19: holdfast.wire.Copy
+	(*ShardRequest)(nil),         // 20: holdfast.wire.ShardRequest
+	(*ShardStatus)(nil),          // 21: holdfast.wire.ShardStatus
+	(*FileEntry)(nil),            // 22: holdfast.wire.FileEntry
+	(*LocatedFile)(nil),          // 23: holdfast.wire.LocatedFile
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	20, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
-	6,  // 1: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
-	11, // 2: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
-	0,  // 3: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
-	3,  // 4: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	21, // 5: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	17, // 6: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
+	2,  // 1: holdfast.wire.LookupBatchResponse.files:type_name -> holdfast.wire.LookupResponse
+	8,  // 2: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
+	13, // 3: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
+	0,  // 4: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
+	5,  // 5: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
+	23, // 6: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	19, // 7: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -1689,14 +1795,14 @@ func file_wire_shard_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
-	file_wire_shard_proto_msgTypes[18].OneofWrappers = []any{}
+	file_wire_shard_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
