@@ -217,6 +217,7 @@ func (c *Conn) checkKeepalive() {
 		c.lastTickReceive, c.silentTicks = lastReceive, 0
 	}
 	if c.silentTicks >= silentTicksBeforeClose {
+		c.transport.discardUnsent()
 		c.failLocked(idleError(c.options.IdleTimeout))
 		return
 	}

@@ -34,6 +34,14 @@ func newTransport(socket net.Conn) *transport {
 	return t
 }
 
+// discardUnsent makes Close drop what the remote side has not acknowledged. The kernel would otherwise retransmit it
+// after a partition, when the callers have given up or retried.
+func (t *transport) discardUnsent() {
+	if tcp, ok := t.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // It only makes late requests rarer; methods are fenced against them.
+	}
+}
+
 func (t *transport) Read(p []byte) (int, error) {
 	n, err := t.reader.Read(p)
 	if n > 0 {
