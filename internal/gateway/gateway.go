@@ -259,23 +259,3 @@ func callLeader[Request, Response any](ctx context.Context, shard *shard, method
 	}
 	return answer, nil
 }
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// notifyChannel wakes the receiver of a channel of capacity one without blocking.
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

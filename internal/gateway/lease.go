@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (s *shard) watchDeletes() {
 			g.logger.Warn("shard leader is unreachable; reads bypass the cache", "shard", s.index, "error", err)
 		}
 		if err != nil || (answer.LeaseMs <= 0 && len(answer.Files) == 0) {
-			sleepFor(g.ctx, watchRetryInterval)
+			syncutil.Sleep(g.ctx, watchRetryInterval)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -141,7 +142,7 @@ func (l *locator) runRounds() {
 			l.runRound(batch, peerIDs)
 			return nil
 		})
-		sleepFor(g.ctx, max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond))
+		syncutil.Sleep(g.ctx, max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -43,9 +44,9 @@ func (n *mockNode) Call(ctx context.Context, request link.Request) (link.Respons
 		return link.Response{}, errConnectionRefused
 	}
 	if latency := time.Duration(n.latency.Load()); latency > 0 {
-		sleepFor(ctx, latency)
+		syncutil.Sleep(ctx, latency)
 	}
-	for n.isPaused.Load() && sleepFor(ctx, 50*time.Millisecond) {
+	for n.isPaused.Load() && syncutil.Sleep(ctx, 50*time.Millisecond) {
 	}
 	return n.mux.Call(ctx, request)
 }
@@ -129,7 +130,7 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 		return nil, nil, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
 	case isCorrupt && p.refusesCorruptRanges.Load():
 		return nil, nil, link.Errorf(link.CodeCorrupt, "checksum mismatch")
-	case delay > 0 && !sleepFor(ctx, delay):
+	case delay > 0 && !syncutil.Sleep(ctx, delay):
 		return nil, nil, ctx.Err()
 	}
 	payload := sealed[min(request.Offset, int64(len(sealed))):min(request.Offset+request.Length, int64(len(sealed)))]
@@ -207,7 +208,7 @@ func newMockCluster(peerCount int) *mockCluster {
 		c.lookupCount.Add(1)
 		response := c.readRecord(request.FileId, false)
 		if delay := c.lookupDelay.Load(); delay > 0 {
-			sleepFor(ctx, time.Duration(delay))
+			syncutil.Sleep(ctx, time.Duration(delay))
 		}
 		return response, nil
 	})
@@ -225,7 +226,7 @@ func newMockCluster(peerCount int) *mockCluster {
 			}
 			if !isFollower {
 				c.lookupCount.Add(1)
-				sleepFor(ctx, time.Duration(c.lookupDelay.Load()))
+				syncutil.Sleep(ctx, time.Duration(c.lookupDelay.Load()))
 			}
 			return response, nil
 		})
@@ -328,8 +329,8 @@ func (c *mockCluster) deleteFile(ctx context.Context, request *wire.DeleteFileRe
 	}
 	deleteCount, expiry := uint64(len(c.deletes)), c.leaseExpiry
 	c.mutex.Unlock()
-	notifyChannel(c.deleted)
-	for isConfirmed := false; !isConfirmed && time.Now().Before(expiry) && sleepFor(ctx, time.Millisecond); {
+	syncutil.Notify(c.deleted)
+	for isConfirmed := false; !isConfirmed && time.Now().Before(expiry) && syncutil.Sleep(ctx, time.Millisecond); {
 		c.mutex.Lock()
 		isConfirmed = c.confirmedCount >= deleteCount
 		c.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -127,7 +128,7 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, offset, leng
 		case errors.Is(lookupErr, ErrNotFound):
 			err = lookupErr
 		case lookupErr != nil:
-		case hasNewHolders(fresh.file, file) || (isQuickFailure && sleepFor(ctx, retryDelay)):
+		case hasNewHolders(fresh.file, file) || (isQuickFailure && syncutil.Sleep(ctx, retryDelay)):
 			err = g.fetchContent(ctx, fresh, sha256, content)
 		}
 	}

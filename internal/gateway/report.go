@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (q *reportQueue) addReport(kind wire.CopyReport_Kind, key copyKey, placemen
 	}
 	q.pending[key] = &wire.CopyReport{Kind: kind, VolumeId: key.volumeID, Generation: key.generation, PeerId: key.peerID, Placement: placement}
 	metrics.reports.WithLabelValues(strings.ToLower(strings.TrimPrefix(kind.String(), "KIND_"))).Inc()
-	notifyChannel(q.changed)
+	syncutil.Notify(q.changed)
 }
 
 func (q *reportQueue) takeBatch() (batch []*wire.CopyReport) {
@@ -52,7 +53,7 @@ func (q *reportQueue) takeBatch() (batch []*wire.CopyReport) {
 	defer q.mutex.Unlock()
 	for key, report := range q.pending {
 		if len(batch) == maxReportBatch {
-			notifyChannel(q.changed)
+			syncutil.Notify(q.changed)
 			break
 		}
 		batch = append(batch, report)
@@ -71,7 +72,7 @@ func (q *reportQueue) sendBatches() {
 		}
 		if batch := q.takeBatch(); len(batch) > 0 {
 			q.sendBatch(batch)
-			sleepFor(g.ctx, reportInterval)
+			syncutil.Sleep(g.ctx, reportInterval)
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (q *reportQueue) sendBatch(batch []*wire.CopyReport) {
 		if err == nil {
 			return
 		}
-		if attempt == maxReportAttempts || !sleepFor(g.ctx, reportRetryInterval) {
+		if attempt == maxReportAttempts || !syncutil.Sleep(g.ctx, reportRetryInterval) {
 			g.metrics.droppedReports.Add(float64(len(batch)))
 			g.logger.Debug("dropped copy reports", "report_count", len(batch), "error", err)
 			return

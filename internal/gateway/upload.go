@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -240,7 +241,7 @@ func (s *uploadSession) startTarget(target *uploadTarget) {
 		} else {
 			target.state.Store(targetSynced)
 		}
-		notifyChannel(s.changed)
+		syncutil.Notify(s.changed)
 	})
 }
 

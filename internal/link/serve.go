@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -125,10 +127,7 @@ func handleAcceptError(ctx context.Context, listener net.Listener, err error) er
 		return fmt.Errorf("accept on %v: %w", listener.Addr(), err)
 	}
 	slog.Warn("accept failed", "address", listener.Addr(), "error", err)
-	select {
-	case <-time.After(acceptRetryDelay):
-	case <-ctx.Done():
-	}
+	syncutil.Sleep(ctx, acceptRetryDelay)
 	return nil
 }
 

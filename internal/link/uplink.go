@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -118,12 +120,7 @@ func (s *uplinkShare) getRank() int64 {
 }
 
 // signal ends a wait early. It does nothing for a connection without a rate limit, whose channel is nil.
-func (s *uplinkShare) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *uplinkShare) signal() { syncutil.Notify(s.wake) }
 
 func (s *uplinkShare) wait(delay time.Duration, done <-chan struct{}) {
 	timer := time.NewTimer(delay)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -35,7 +36,7 @@ const (
 
 // GetHealth returns the last known health without touching the disk, and triggers a probe in the background.
 func (s *Store) GetHealth() *wire.PeerHealth {
-	signal(s.probeWakeup)
+	syncutil.Notify(s.probeWakeup)
 	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
 	return &wire.PeerHealth{
 		Serving:          isServing,

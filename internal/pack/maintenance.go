@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -50,26 +52,7 @@ func (s *Store) scheduleMaintenance(p *pack) {
 	s.pendingMu.Lock()
 	s.pendingPacks[p] = struct{}{}
 	s.pendingMu.Unlock()
-	signal(s.maintenanceWakeup)
-}
-
-func signal(wakeup chan struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	syncutil.Notify(s.maintenanceWakeup)
 }
 
 // runMaintenance visits the packs that have pending work, and sets no timer while there are none.
@@ -80,7 +63,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 			return
 		case <-s.maintenanceWakeup:
 		}
-		if !sleep(ctx, maintenanceInterval) {
+		if !syncutil.Sleep(ctx, maintenanceInterval) {
 			return
 		}
 		s.pendingMu.Lock()

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -27,7 +29,7 @@ type scrubber struct {
 }
 
 func (s *Store) runScrubber(ctx context.Context) {
-	for pause := minScrubDelay + rand.N(maxScrubDelay-minScrubDelay); sleep(ctx, pause); {
+	for pause := minScrubDelay + rand.N(maxScrubDelay-minScrubDelay); syncutil.Sleep(ctx, pause); {
 		start, packs, pass := time.Now(), s.listPacks(), &scrubber{}
 		// A pass can outlast the process, so a fixed order would never reach the last volumes.
 		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
@@ -69,7 +71,7 @@ func (s *scrubber) limitRate(ctx context.Context, byteCount int64) bool {
 	}
 	duration := time.Duration(s.unpacedBytes) * time.Second / scrubBytesPerSecond
 	s.unpacedBytes = 0
-	return sleep(ctx, duration)
+	return syncutil.Sleep(ctx, duration)
 }
 
 // restoreCopy returns a copy to the inventory after a transient read error.

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // Options configures a Store.
@@ -150,7 +151,7 @@ func (s *Store) endRequest(err *error) {
 		*err = link.Errorf(link.CodeFull, "disk is full: %v", *err)
 	default:
 		s.hasRecentError.Store(true)
-		signal(s.probeWakeup)
+		syncutil.Notify(s.probeWakeup)
 		*err = link.Errorf(link.CodeUnavailable, "disk error: %v", *err)
 	}
 }
