@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -195,9 +196,7 @@ func (c *Cluster) waitUntil(parent context.Context, condition string, check func
 		if lastErr == nil || !errors.Is(err, context.DeadlineExceeded) {
 			lastErr = err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("timed out after %v waiting until %s: %w; see the logs in %s",
 				timeout, condition, lastErr, filepath.Join(c.options.Directory, logsDirectoryName))
 		}

@@ -33,6 +33,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -209,10 +210,7 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 			return nil, err
 		}
 		if result.HasReleased {
-			select {
-			case shard.released <- struct{}{}:
-			default:
-			}
+			syncutil.Notify(shard.released)
 		}
 		switch result.Status {
 		case wire.NameResult_STATUS_OK:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -83,12 +84,7 @@ func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*
 }
 
 func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportResponse) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(exportRenewInterval):
-		}
+	for syncutil.Sleep(ctx, exportRenewInterval) {
 		for index, export := range exports {
 			// A finished export fails here, and an unfinished one that fails also fails its next read.
 			_, _ = wire.RenewExport.Call(ctx, s.getServer(export.Address), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})

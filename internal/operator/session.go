@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -124,10 +125,8 @@ func (s *Session) waitUntil(ctx context.Context, timeout time.Duration, check fu
 			previous = err.Error()
 			s.logger.Info("waiting", "reason", previous)
 		}
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }
