@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -37,7 +38,7 @@ func healNothing() error { return nil }
 
 // runInjection injects a fault, waits, heals it and records it. It heals even when ctx ends.
 func (t *testbed) runInjection(ctx context.Context, planned injection) error {
-	sleep(ctx, planned.delay)
+	syncutil.Sleep(ctx, planned.delay)
 	fault := planned.Fault
 	snapshots := map[string]string{}
 	if fault.Kind == faultOldDisk || fault.Kind == faultClonedDisk {
@@ -48,14 +49,14 @@ func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 				return err
 			}
 		}
-		sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
+		syncutil.Sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
 	}
 	fault.Start = getTime()
 	heals, err := t.inject(planned, snapshots)
 	if err == nil {
-		sleep(ctx, signalDelay)
+		syncutil.Sleep(ctx, signalDelay)
 		fault.Injected = getTime()
-		sleep(ctx, planned.duration)
+		syncutil.Sleep(ctx, planned.duration)
 	}
 	fault.Healing = getTime()
 	var group errgroup.Group

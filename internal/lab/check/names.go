@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -48,7 +49,7 @@ func (w *Workload) createBucket(ctx context.Context) {
 			w.keyCount.Store(writtenKeyCount)
 			return
 		}
-		sleep(ctx, retryDelay)
+		syncutil.Sleep(ctx, retryDelay)
 	}
 }
 

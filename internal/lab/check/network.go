@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -71,7 +73,7 @@ func (n *network) addPartition(added *partition, retransmissionDelay time.Durati
 	n.editPartitions(func() { added.start, n.partitions = getTime(), append(n.partitions, added) })
 	return func() {
 		n.editPartitions(func() { added.isHealed = true })
-		sleep(n.ctx, retransmissionDelay)
+		syncutil.Sleep(n.ctx, retransmissionDelay)
 		n.editPartitions(func() { n.partitions = slices.DeleteFunc(n.partitions, func(p *partition) bool { return p == added }) })
 	}
 }

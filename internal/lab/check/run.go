@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // Options describes a campaign of local runs, one per seed.
@@ -161,7 +162,7 @@ func (t *testbed) exercise(ctx context.Context, seed uint64, historyDirectory st
 		return elapsed >= t.options.Duration && workload.operationCount.Load() >= t.options.MinOperations
 	})
 	faultsEnd := getTime()
-	sleep(ctx, min(t.options.RecoveryTime, DefaultRecoveryTime)+time.Second)
+	syncutil.Sleep(ctx, min(t.options.RecoveryTime, DefaultRecoveryTime)+time.Second)
 	stopClients()
 	clients.Wait()
 	if err != nil {
@@ -180,7 +181,7 @@ func (t *testbed) exercise(ctx context.Context, seed uint64, historyDirectory st
 			report.Scenarios = scenarios
 			return report, nil
 		}
-		sleep(ctx, 3*time.Second)
+		syncutil.Sleep(ctx, 3*time.Second)
 	}
 }
 

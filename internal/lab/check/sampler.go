@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -52,7 +53,7 @@ func (s *Sampler) Run(ctx context.Context) error {
 	for {
 		err := s.takeSample()
 		hasSample = hasSample || err == nil
-		if !sleep(ctx, sampleInterval) {
+		if !syncutil.Sleep(ctx, sampleInterval) {
 			if hasSample {
 				return nil
 			}
@@ -94,21 +95,11 @@ func (s *Sampler) takeSample() error {
 // RecordStalls records each time that this process was not scheduled as a fault of the nodes, or of every node, until
 // ctx ends. A local run has its proxies in this process, so there such a stall is a real partition.
 func RecordStalls(ctx context.Context, recorder *Recorder, nodes ...string) {
-	for last := getTime(); sleep(ctx, stallPeriod); {
+	for last := getTime(); syncutil.Sleep(ctx, stallPeriod); {
 		now := getTime()
 		if now-last > stallThreshold {
 			recorder.recordFault(Fault{Kind: faultMachineStall, Nodes: nodes, Start: last, End: now})
 		}
 		last = now
-	}
-}
-
-// sleep reports whether the duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
 	}
 }

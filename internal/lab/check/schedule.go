@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -148,7 +149,7 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 	counts := map[string]int64{}
 	var deck []scenario
 	start := getTime()
-	for sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
+	for syncutil.Sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
 		if t.isCoordinatorDiskSuspect.Load() && t.areReplicasRecovered() {
 			t.isCoordinatorDiskSuspect.Store(false)
 		}
@@ -174,7 +175,7 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 			return counts, err
 		}
 		if len(episode) > 0 {
-			sleep(ctx, drawDuration(random, 0, 4*time.Second))
+			syncutil.Sleep(ctx, drawDuration(random, 0, 4*time.Second))
 		}
 		if err := t.restartCrashedNodes(ctx, episodeStart); err != nil {
 			return counts, err

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -245,7 +246,7 @@ func (t *testbed) ensureRunning(ctx context.Context, name string) error {
 	}
 	if address := getFlag(t.nodes[name], "--http-address="); address != "" {
 		// A gateway that stays unready is no longer excused, so the rules report it.
-		for deadline := getTime() + readinessTimeout; getTime() < deadline && sleep(ctx, 50*time.Millisecond); {
+		for deadline := getTime() + readinessTimeout; getTime() < deadline && syncutil.Sleep(ctx, 50*time.Millisecond); {
 			if _, ok := fetchText("http://" + address + "/healthz"); ok {
 				break
 			}

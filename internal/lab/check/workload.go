@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -135,11 +136,11 @@ func (w *Workload) Run(ctx context.Context) {
 				for next := getTime(); ctx.Err() == nil; {
 					// A worker catches up on at most one second of lost time.
 					next = max(next, getTime()-time.Second) + time.Duration(2*random.Float64()*float64(interval))
-					if delay := next - getTime(); delay > 2*time.Millisecond && !sleep(ctx, delay) {
+					if delay := next - getTime(); delay > 2*time.Millisecond && !syncutil.Sleep(ctx, delay) {
 						return
 					}
 					if status := step(random, index%len(w.options.Gateways)); status <= statusNoAnswer {
-						sleep(ctx, retryDelay)
+						syncutil.Sleep(ctx, retryDelay)
 					}
 				}
 			})
@@ -156,7 +157,7 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.useName)
 	w.createBucket(ctx)
-	for index := 0; sleep(ctx, contendedFileLifetime); index++ {
+	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
 		w.keyCount.Add(1)
 		created := w.createFile()
 		w.mutex.Lock()
@@ -260,7 +261,7 @@ func (w *Workload) deleteAndUploadFile(_ *rand.Rand, gatewayIndex int) int {
 func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Duration) {
 	loadContext, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	if w.Run(loadContext); sleep(ctx, auditDelay) {
+	if w.Run(loadContext); syncutil.Sleep(ctx, auditDelay) {
 		w.Audit(ctx)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (c *checker) startAcknowledgementChecks(ctx context.Context) (stop func()) 
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for sleepFor(ctx, acknowledgementCheckInterval) == nil {
+		for syncutil.Sleep(ctx, acknowledgementCheckInterval) {
 			select {
 			case hash := <-c.acknowledgements:
 				c.checkAcknowledgement(hash)
@@ -123,8 +124,8 @@ func (c *checker) checkAcknowledgement(hash [32]byte) {
 func (c *checker) scanDisksDuring(ctx context.Context, duration time.Duration, scanCount int) error {
 	start := time.Now()
 	for index := range scanCount {
-		if err := sleepFor(ctx, time.Until(start.Add(duration*time.Duration(index+1)/time.Duration(scanCount+1)))); err != nil {
-			return err
+		if !syncutil.Sleep(ctx, time.Until(start.Add(duration*time.Duration(index+1)/time.Duration(scanCount+1)))) {
+			return ctx.Err()
 		}
 		c.checkCopyLimit()
 	}

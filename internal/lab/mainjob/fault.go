@@ -16,6 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -118,7 +119,8 @@ func (p *faultPeriod) recordRead(read load.ReadResult) {
 func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration) error {
 	start, faultCount := time.Now(), len(f.periods)/2
 	waitUntil := func(partCount float64) error {
-		return sleepFor(ctx, time.Until(start.Add(time.Duration(partCount*float64(duration)/float64(faultCount)))))
+		syncutil.Sleep(ctx, time.Until(start.Add(time.Duration(partCount*float64(duration)/float64(faultCount)))))
+		return ctx.Err()
 	}
 	for index := range faultCount {
 		if err := waitUntil(float64(index)); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -252,7 +253,7 @@ func waitForPeers(ctx context.Context, running *replay.Replay, generator *load.G
 			runningCount++
 		}
 	}
-	for deadline := time.Now().Add(reconnectTimeout); sleepFor(ctx, pollInterval) == nil; {
+	for deadline := time.Now().Add(reconnectTimeout); syncutil.Sleep(ctx, pollInterval); {
 		status, err := generator.FetchStatus()
 		if err == nil && status.PeersOnline >= runningCount {
 			return
@@ -262,14 +263,4 @@ func waitForPeers(ctx context.Context, running *replay.Replay, generator *load.G
 			return
 		}
 	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err()
 }

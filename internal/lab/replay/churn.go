@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -250,11 +251,6 @@ func (d *churnDriver) buildReport() Report {
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
+	syncutil.Sleep(ctx, time.Until(deadline))
 	return ctx.Err()
 }
