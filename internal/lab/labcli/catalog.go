@@ -43,7 +43,7 @@ func newCatalogFillCommand() *cobra.Command {
 	flags.StringVar(&options.Address, "advertise-address", "", "the coordinator's address in the cluster file")
 	addCatalogSizeFlags(flags, &options.Size)
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster-file"), command.MarkFlagRequired("data-directory"), command.MarkFlagRequired("advertise-address")))
+	requireFlags(command, "cluster-file", "data-directory", "advertise-address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Cluster, err = identity.LoadClusterFile(clusterFilePath); err != nil {
 			return err
@@ -99,6 +99,6 @@ func newCatalogMeasureCommand() *cobra.Command {
 	flags.IntVar(&options.LookupClientCount, "lookup-clients", 256, "concurrent lookups")
 	flags.IntVar(&options.CommitClientCount, "commit-clients", 0, "concurrent uploads without bytes")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
-	cobra.CheckErr(command.MarkFlagRequired("cluster-file"))
+	requireFlags(command, "cluster-file")
 	return command
 }

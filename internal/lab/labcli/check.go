@@ -83,12 +83,6 @@ func addRecoveryTimeFlag(flags *pflag.FlagSet, recoveryTime *time.Duration) {
 	flags.DurationVar(recoveryTime, "recovery-time", check.DefaultRecoveryTime, "how long after a fault its nodes may still be reconnecting")
 }
 
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
-}
-
 func newCheckClientCommand() *cobra.Command {
 	var (
 		options                           check.WorkloadOptions

@@ -43,6 +43,6 @@ func newCompareCommand() *cobra.Command {
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.StringVar(&plotPath, "plot", "", "PNG file that receives the charts")
 	addModelFlags(flags, &options)
-	cobra.CheckErr(command.MarkFlagRequired("trace"))
+	requireFlags(command, "trace")
 	return command
 }

@@ -22,7 +22,7 @@ precision and recall of the zones and networks at the end, over all pairs of mem
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice")
 	addScenarioFlags(flags, &options.Scenario)
-	cobra.CheckErr(command.MarkFlagRequired("trace"))
+	requireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {

@@ -29,7 +29,7 @@ reports the unreachable files, the recovery time and the lost files. Baselines r
 	flags.StringVar(&plotPath, "plot", "", "PNG file that receives the first outage of the largest time zone and of the largest ISP")
 	addDisruptionFlags(flags, scenario)
 	addSimulateFlags(flags, &options.Simulation)
-	cobra.CheckErr(command.MarkFlagRequired("trace"))
+	requireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, err := trace.Load(traceDirectory, options.Simulation.Seed)

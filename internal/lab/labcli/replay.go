@@ -1,7 +1,6 @@
 package labcli
 
 import (
-	"errors"
 	"os"
 	"os/signal"
 
@@ -41,7 +40,7 @@ With --cluster-file, it runs only its --slice of the peers against servers on ot
 	addSliceFlags(flags, &options.Slice, &options.StartTime, "peers")
 	settingsFlags := addReplayFlags(flags, &options)
 	command.MarkFlagsMutuallyExclusive("start-time", "wait-for-signal")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("trace"), command.MarkFlagRequired("directory")))
+	requireFlags(command, "trace", "directory")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := completeReplayOptions(&options, settingsFlags, load.DefaultMeanFileSize); err != nil {

@@ -32,7 +32,7 @@ arguments give equal results. Policies other than holdfast run without the copy 
 	flags.BoolVar(&includesHours, "hourly", false, "include the hourly series in the JSON report")
 	addSimulateFlags(flags, &options)
 	addScenarioFlags(flags, &options.Scenario)
-	cobra.CheckErr(command.MarkFlagRequired("trace"))
+	requireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		const maxPeerCount = 1_000_000

@@ -2,7 +2,6 @@ package labcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -43,7 +42,7 @@ func newImportHistoryCommand() *cobra.Command {
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.StringVar(&options.ClusterFile, "cluster-file", "", "cluster file of the running servers")
 	addPlanFlags(flags, &options)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("trace"), command.MarkFlagRequired("cluster-file")))
+	requireFlags(command, "trace", "cluster-file")
 	return command
 }
 
@@ -84,6 +83,6 @@ func newUsageCommand() *cobra.Command {
 	flags.StringVar(&role, "role", "", "name under which the processes are reported, such as gateway")
 	flags.DurationVar(&duration, "duration", time.Minute, "length of the measurement")
 	flags.DurationVar(&interval, "interval", 5*time.Second, "time between samples")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("pid"), command.MarkFlagRequired("role")))
+	requireFlags(command, "pid", "role")
 	return command
 }
