@@ -119,14 +119,23 @@ func NewHandler(config Config) *Handler {
 
 // NewServer returns a server for handler with the limits that the handler relies on.
 func NewServer(handler *Handler) *http.Server {
+	return newServer(handler, handler.config.StallTimeout, handler.config.Logger)
+}
+
+// NewLimitedServer returns a server with the limits of NewServer for another API's handler.
+func NewLimitedServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return newServer(handler, defaultStallTimeout, logger)
+}
+
+func newServer(handler http.Handler, stallTimeout time.Duration, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ConnContext:       attachConn,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: handler.config.StallTimeout},
-		ErrorLog:          slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout},
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 }
 
@@ -202,11 +211,7 @@ func (h *Handler) authorizeRequest(request *http.Request, required permission) e
 	if required == permissionNone {
 		return nil
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return newError(http.StatusUnauthorized, "unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'")
-	}
-	credential, err := h.config.Keyring.VerifyToken(strings.TrimLeft(token, " "))
+	credential, err := h.authenticateRequest(request)
 	if err != nil {
 		return err
 	}
@@ -214,4 +219,12 @@ func (h *Handler) authorizeRequest(request *http.Request, required permission) e
 		return newError(http.StatusForbidden, "forbidden", "credential %s is read-only", credential.AccessKey)
 	}
 	return nil
+}
+
+func (h *Handler) authenticateRequest(request *http.Request) (*auth.Credential, error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, newError(http.StatusUnauthorized, "unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'")
+	}
+	return h.config.Keyring.VerifyToken(strings.TrimLeft(token, " "))
 }

@@ -199,8 +199,7 @@ func (h *Handler) serveLink(current nameExchange) (int, error) {
 	if _, err := h.config.Names.Store.Stat(current.request.Context(), current.name); err != nil {
 		return 0, err
 	}
-	_, token, _ := strings.Cut(current.request.Header.Get("Authorization"), " ")
-	credential, err := h.config.Keyring.VerifyToken(strings.TrimLeft(token, " "))
+	credential, err := h.authenticateRequest(current.request)
 	if err != nil {
 		return 0, err
 	}

@@ -2,20 +2,12 @@ package httpapi
 
 import (
 	"io"
-	"log/slog"
 	"net/http"
 )
 
 // This file offers the HTTP API's timeouts and header parsers to the gateway's other endpoints.
 
 var defaultLimits = &Handler{config: Config{StallTimeout: defaultStallTimeout}}
-
-// NewLimitedServer returns a server for handler with the limits of NewServer.
-func NewLimitedServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	server := NewServer(&Handler{config: Config{StallTimeout: defaultStallTimeout, Logger: logger}})
-	server.Handler = handler
-	return server
-}
 
 // LimitRequestBody returns the request's body with a minimum rate. finish must be called before the response starts;
 // the connection is closed after the response unless the body was read to its end.
