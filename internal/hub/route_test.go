@@ -24,7 +24,7 @@ func TestForwardingPreservesPriorityAndCancellation(t *testing.T) {
 	p.connect(c.gateways[0].proxy)
 
 	// Gateway 1 routes to the peer for itself, but does not forward a second hop.
-	_, err := wire.Read.Call(c.ctx, link.WithTarget(c.pool.Get(c.gateways[1].proxy.GetAddress()), p.id), &wire.ReadRequest{})
+	_, err := c.pool.Get(c.gateways[1].proxy.GetAddress()).Call(c.ctx, link.Request{Method: wire.Read.ID, Target: p.id})
 	expectCode(t, err, link.CodeUnavailable)
 	ctx, cancel := context.WithCancel(c.ctx)
 	go func() {

@@ -63,14 +63,6 @@ func WithBackground(c Caller) Caller {
 	})
 }
 
-// WithTarget returns a Caller that sets the Target of its requests to peerID.
-func WithTarget(c Caller, peerID uint64) Caller {
-	return CallerFunc(func(ctx context.Context, request Request) (Response, error) {
-		request.Target = peerID
-		return c.Call(ctx, request)
-	})
-}
-
 // Method binds a method ID to its header types. Req and Resp are protobuf struct types, not pointers.
 type Method[Req, Resp any] struct {
 	ID   uint16

@@ -73,12 +73,15 @@ func TestMethodsBehaveEquallyInProcessAndRemotely(t *testing.T) {
 		payload[0]++
 		return wrapperspb.String(fmt.Sprint(GetConn(ctx) != nil)), payload, nil
 	})
-	mux.HandleForward(CallerFunc(func(_ context.Context, request Request) (Response, error) {
+	handler := CallerFunc(func(ctx context.Context, request Request) (Response, error) {
+		if request.Target == 0 {
+			return mux.Call(ctx, request)
+		}
 		return Response{Payload: fmt.Append(nil, request.Target, request.Background)}, nil
-	}))
-	client, _ := connectPair(t, Options{}, Options{Handler: mux})
+	})
+	client, _ := connectPair(t, Options{}, Options{Handler: handler})
 
-	for name, caller := range map[string]Caller{"in-process": mux, "remote": client} {
+	for name, caller := range map[string]Caller{"in-process": handler, "remote": client} {
 		t.Run(name, func(t *testing.T) {
 			ctx := t.Context()
 			for value, expected := range map[string]Code{"panic": CodeInternal, "oversized": CodeInvalid} {
@@ -101,7 +104,7 @@ func TestMethodsBehaveEquallyInProcessAndRemotely(t *testing.T) {
 			if sent[0] != 1 || received[0] != 2 || response.Value != fmt.Sprint(name == "remote") {
 				t.Errorf("sent %v, received %v, handler has a connection: %s", sent, received, response.Value)
 			}
-			forwarded, err := WithBackground(WithTarget(caller, 9)).Call(ctx, Request{})
+			forwarded, err := WithBackground(caller).Call(ctx, Request{Target: 9})
 			if err != nil || string(forwarded.Payload) != "9 true" {
 				t.Errorf("forwarder returned %q, %v", forwarded.Payload, err)
 			}

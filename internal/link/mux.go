@@ -10,20 +10,12 @@ import (
 
 // Mux routes requests to handlers by method ID. Handlers may be registered while it serves.
 type Mux struct {
-	mu        sync.RWMutex
-	handlers  map[uint16]CallerFunc
-	forwarder Caller
+	mu       sync.RWMutex
+	handlers map[uint16]CallerFunc
 }
 
 // NewMux returns a Mux without handlers.
 func NewMux() *Mux { return &Mux{handlers: make(map[uint16]CallerFunc)} }
-
-// HandleForward registers the receiver of every request whose Target is not 0. It gets the Target unchanged.
-func (m *Mux) HandleForward(forwarder Caller) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.forwarder = forwarder
-}
 
 func (m *Mux) register(method uint16, handler CallerFunc) {
 	m.mu.Lock()
@@ -34,13 +26,11 @@ func (m *Mux) register(method uint16, handler CallerFunc) {
 // Call runs the request's handler. An in-process call has the ownership and cancellation rules of a remote one.
 func (m *Mux) Call(ctx context.Context, request Request) (Response, error) {
 	m.mu.RLock()
-	handler, forwarder := m.handlers[request.Method], m.forwarder
+	handler := m.handlers[request.Method]
 	m.mu.RUnlock()
 	switch {
-	case request.Target != 0 && forwarder == nil:
-		return Response{}, Errorf(CodeInvalid, "request has target %016x, but this process does not forward", request.Target)
 	case request.Target != 0:
-		return forwarder.Call(ctx, request)
+		return Response{}, Errorf(CodeInvalid, "request has target %016x, but this process does not forward", request.Target)
 	case handler == nil:
 		return Response{}, newUnknownMethodError(request.Method)
 	case request.isReceived:
