@@ -77,7 +77,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, 6, "partition:leader-link", []SourceEdit{
-		{"internal/gateway/gateway.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
 		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicatePutNamesReleasedFile", RuleConvergence, 6, "partition:leader-link", []SourceEdit{
