@@ -1,0 +1,72 @@
+# CPU per read
+
+## Problem
+
+On 8 cores, cached reads beat the rivals from the start, but uncached ones did not: 12,000/s of 16 KiB against MinIO's
+18,600. Profiles showed garbage collection and allocation at a quarter of the gateway, a peer spending more on a large read than the
+gateway did, and `write` at 43% of a cached read. [docs/performance.md](../docs/performance.md) has the current figures.
+
+## Each change by itself
+
+Each row undoes one change by editing one line of commit a56bc6c. The figures are CPU µs per read over three alternating runs of
+`holdfast-lab throughput --apis native --duration 2s`. Other jobs loaded the machine, and request rates varied threefold, so
+differences under about 15% are noise.
+
+| Variant | Uncached 16 KiB: gateway | Peers | Coordinator | Uncached 1.5 MiB: gateway | Peers | Cached 16 KiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| All changes | 203–228 | 64–77 | 29–35 | 4,070–4,740 | 2,170–2,520 | 49–52 |
+| No buffer pool | 281–286 | 106–118 | 35–38 | 5,340–5,760 | 4,820–5,320 | |
+| No 64 MiB heap ballast | 225–238 | 69–71 | 32–36 | 4,150–4,520 | 2,190–2,310 | |
+| Header and body in two writes | 203–225 | 66–70 | 28–34 | | | 61–64 |
+| No lookup batches | 194–248 | 58–70 | 30–39 | | | |
+| No goroutine reuse | 193–222 | 60–68 | 24–32 | | | |
+| No early stack growth | 177–224 | 60–76 | 29–39 | | | |
+
+Only two gains stand out from that noise: the buffer pool (a quarter of a small read, a third of a large one) and the single write
+(a fifth of a cached read). For the rest there is weaker evidence:
+
+- Goroutine reuse, in three alternating runs on idle cores: 23,000–25,000 reads/s against 21,500–23,400, better in each pair.
+- Lookup batches: the coordinator went from 30 to 24 µs and the gateway from 207 to 196, in runs on different machines. The larger
+  reason is overload. Each lookup used to hedge after 30 ms, even to the same coordinator, and one collapse counted 28,847 hedges for 25,379 lookups.
+- Early stack growth has no measured gain. It stays in the link because copying stacks was 17% of the coordinator's profile, and left it.
+
+On a quiet machine, the pool, ballast, single write and stack growth together (96844a6 to f374138) took uncached 16 KiB reads from
+12,000/s to 22,900–23,500, and cached ones from 110,000 to 131,000. The old commit ran once.
+
+## Tried and dropped
+
+| Idea | Result |
+| --- | --- |
+| Fetching on the first reader's goroutine | 21,500–26,600 reads/s against 23,000–25,000. A cancelled reader could not return while others share its fetch. |
+| Always yielding before a write, to merge more | 19,000–23,500 against 21,500–23,400. |
+| [More connections between servers](gateway-topology.md) | No gain. |
+| Another HTTP server | Not built. `net/http` is about 25 of 280 µs, and HTTP/2, S3 and the dashboard depend on it. |
+| A memory limit instead of ballast | Not built. The live heap can grow by over 1 GiB of transfers, and near a limit the collector runs continuously. |
+
+Wrong guesses:
+
+- That batching would remove most of a lookup. With 64 connections over four shards batches are small, and 40% of what the coordinator
+  still spends is Pebble's own search.
+- That uniform reads never coalesce. With 64 connections on 128 files, 27% shared a fetch and flattered the first result (1,750/s).
+  The benchmark now gives each connection its own files, and prints the bytes taken from peers.
+
+## What remains
+
+An uncached 16 KiB read costs about 280 µs, and three times MinIO would be 143. Serving a cached one already costs 54. SHA-256 and three
+AES-GCM passes add 33, and the peer's system calls and wakeup with the gateway's side of them about 60, so the target is at or below the floor
+of one call per read. `perf` puts 15% in context switches and wakeups, and no function of Holdfast's above 1%.
+
+An uncached 1.5 MiB read is 42% cryptography and 37% kernel, and 6% is copies in and around `crypto/tls`. The roofline's loop sends and receives
+one warm buffer on one core. Real sockets also zero new pages, wake another core and miss its cache, and the response crosses a second socket.
+
+## Open-ended ranges
+
+A browser seeks with `Range: bytes=N-`. No body may start before all of it is verified, so the gateway spooled the rest of the video first.
+
+| Option | Outcome |
+| --- | --- |
+| Stream verified chunks | A failure midway is a partial body, which breaks promise 2. |
+| Shorten every open-ended range | RFC 9110 allows it, but a tool that resumes a download could take the short body for the rest of the file. Not tested. |
+| **Shorten it when `Sec-Fetch-Dest` is `video` or `audio`** | Chromium requests the rest and plays across the boundaries. Firefox and Safari were not tested. |
+
+Browsers omit that header on plain HTTP to other hosts, where a seek is as slow as before.
