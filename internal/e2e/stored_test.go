@@ -1,0 +1,203 @@
+//go:build unix
+
+package e2e
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// Servers are identified by address, so a stored cluster keeps its ports. No other test's cluster uses these.
+	storedBasePort   = 9631
+	storedPortCount  = 5
+	storedPeerCount  = 4
+	storedBackupName = "catalog.backup"
+)
+
+var storedClusterOutput = flag.String("write-stored-cluster", "", "new zip file that TestWriteStoredCluster creates")
+
+// makeStoredFile returns the same content in every release.
+func makeStoredFile(label string, size int) testFile {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(label))).Read(content)
+	return testFile{content: content, hash: fmt.Sprintf("%x", sha256.Sum256(content))}
+}
+
+var (
+	storedFiles = []testFile{makeStoredFile("empty", 0), makeStoredFile("small", 100), makeStoredFile("two chunks", 65537)}
+	// The backup lacks storedLateFile.
+	storedLateFile, storedDeletedFile = makeStoredFile("late", 300), makeStoredFile("deleted", 200)
+	storedPhoto, storedMultipart      = makeStoredFile("photo", 2000), makeStoredFile("multipart", 3000)
+)
+
+// waitForStoredPorts waits for a concurrent run of these tests to release the ports.
+func waitForStoredPorts(t *testing.T) {
+	(&testCluster{t: t}).waitUntil(func() error {
+		for offset := range storedPortCount {
+			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", storedBasePort+offset))
+			if err != nil {
+				return err
+			}
+			_ = listener.Close()
+		}
+		return nil
+	})
+}
+
+func TestWriteStoredCluster(t *testing.T) {
+	if *storedClusterOutput == "" {
+		t.Skip("needs -write-stored-cluster")
+	}
+	c, ctx := startS3Cluster(t, func(options *localcluster.Options) {
+		options.BasePort, options.GatewayCount, options.Peers = storedBasePort, 1, localcluster.GeneratePeers(storedPeerCount)
+		options.Settings.Target, options.Settings.Spare = 3, 1
+	}), t.Context()
+	for _, file := range storedFiles {
+		c.uploadToAll(file.content)
+	}
+	// A restart moves the records so far from the write-ahead log to tables, so the archive has both.
+	c.forNodes(c.KillNode, "coordinator-0")
+	c.forNodes(c.StartNode, "coordinator-0")
+	c.waitForPeersOnline(storedPeerCount)
+	c.deleteFromDisks(c.uploadToAll(storedDeletedFile.content), 0)
+	for _, key := range []string{"1998/café.jpg", "copy.jpg", "removed.jpg"} {
+		c.putObject(key, "image/jpeg", storedPhoto.content)
+	}
+	mustSucceed(c.clients[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s3Bucket, Key: new("removed.jpg")}))(t)
+	key := new("multipart.bin")
+	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: s3Bucket, Key: key, Metadata: map[string]string{"donor": "library"},
+	}))(t).UploadId
+	part := mustSucceed(c.clients[0].UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: s3Bucket, Key: key, UploadId: uploadID, PartNumber: new(int32(1)), Body: bytes.NewReader(storedMultipart.content),
+	}))(t)
+	mustSucceed(c.clients[0].CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: s3Bucket, Key: key, UploadId: uploadID,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
+	}))(t)
+	c.waitUntil(c.checkStoredHistory)
+	directory := c.options.Directory
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", filepath.Join(directory, storedBackupName))
+	c.uploadToAll(storedLateFile.content)
+	c.Stop()
+
+	// The logs and the manifest have this machine's paths, and the reserve files are filler.
+	reservePaths := mustSucceed(filepath.Glob(filepath.Join(directory, "nodes", "*", "packs", "reserve")))(t)
+	c.forNodes(os.RemoveAll, append(reservePaths, filepath.Join(directory, "logs"), c.GetManifestPath())...)
+	output := mustSucceed(os.OpenFile(*storedClusterOutput, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
+	archive := zip.NewWriter(output)
+	c.require(archive.AddFS(os.DirFS(directory)))
+	c.require(archive.Close())
+	c.require(output.Close())
+}
+
+// checkStoredHistory fails until the root group has recorded that a peer was online.
+func (c *testCluster) checkStoredHistory() error {
+	page, err := wire.ReadHistoryPage.Call(c.t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.HistoryPageRequest{})
+	for _, encoded := range page.GetObservations() {
+		if observation := (&wire.Observation{}); proto.Unmarshal(encoded, observation) == nil && len(observation.OnlinePeerIds) > 0 {
+			return nil
+		}
+	}
+	return errors.Join(err, errors.New("the history has no online peer"))
+}
+
+// TestStoredClustersOpen starts this build on the disks of every release in testdata.
+func TestStoredClustersOpen(t *testing.T) {
+	t.Parallel()
+	paths := mustSucceed(filepath.Glob("testdata/cluster-*.zip"))(t)
+	if len(paths) == 0 {
+		t.Fatal("testdata has no stored cluster")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkStoredCluster(t, path) })
+	}
+}
+
+func checkStoredCluster(t *testing.T, path string) {
+	archive, directory := mustSucceed(zip.OpenReader(path))(t), t.TempDir()
+	defer archive.Close()
+	c := &testCluster{t: t, options: localcluster.Options{Directory: directory, Executable: executable, GatewayCacheBytes: -1}}
+	c.require(os.CopyFS(directory, archive))
+	requireStoredHistory(t, filepath.Join(directory, "nodes", "coordinator-0", "groups", "group-0"))
+	waitForStoredPorts(t)
+	c.open()
+	defer c.Stop()
+	defer c.client.Close()
+	c.requireStoredContent()
+	c.waitUntilReadable(storedLateFile)
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
+
+	// The gateway finds files with its cached directory and the packs alone.
+	c.forNodes(c.KillNode, "coordinator-0", "gateway-0")
+	c.forNodes(c.StartNode, "gateway-0")
+	c.waitUntilReadable(storedFiles...)
+
+	c.forNodes(c.StartNode, "coordinator-0")
+	c.destroyCoordinators()
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
+	c.waitForPeersOnline(storedPeerCount)
+	c.requireStoredContent()
+	c.requireRecovery(cliutil.ExitSuccess, 1, 0)
+	c.waitUntilReadable(storedLateFile, c.upload(makeContent(100)))
+}
+
+// requireStoredHistory reads the database before a coordinator can prune its old observations.
+func requireStoredHistory(t *testing.T, path string) {
+	db := mustSucceed(pebble.Open(path, &pebble.Options{ReadOnly: true}))(t)
+	defer db.Close()
+	peerCount, onlineCount := 0, 0
+	err := errors.Join(
+		catalog.ScanPeers(db, func(_ uint64, spec *wire.PeerSpec) { peerCount += strings.Count(spec.Name, "peer-") }),
+		catalog.ScanHistory(db, func(observation *wire.Observation) { onlineCount += len(observation.OnlinePeerIds) }))
+	if err != nil || peerCount != storedPeerCount || onlineCount == 0 {
+		t.Fatalf("the root group has %d peers and %d observations of an online one (%v); expected %d and some", peerCount, onlineCount, err, storedPeerCount)
+	}
+}
+
+func (c *testCluster) requireStoredContent() {
+	c.t.Helper()
+	c.waitUntilReadable(storedFiles...)
+	c.waitUntilReadable(storedPhoto, storedMultipart)
+	c.requireAbsent(storedDeletedFile)
+	endpoint, ctx := newS3Client(c.Manifest().S3, 0), c.t.Context()
+	var listing []string
+	for _, entry := range mustSucceed(endpoint.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: s3Bucket}))(c.t).Contents {
+		object := mustSucceed(endpoint.GetObject(ctx, &s3.GetObjectInput{Bucket: s3Bucket, Key: entry.Key}))(c.t)
+		digest := sha256.Sum256(mustSucceed(io.ReadAll(object.Body))(c.t))
+		listing = append(listing, fmt.Sprintf("%s %x multipart=%t %s", *entry.Key, digest, strings.HasSuffix(*object.ETag, `-1"`),
+			cmp.Or(object.Metadata["donor"], *object.ContentType)))
+	}
+	expected := []string{
+		"1998/café.jpg " + storedPhoto.hash + " multipart=false image/jpeg",
+		"copy.jpg " + storedPhoto.hash + " multipart=false image/jpeg",
+		"multipart.bin " + storedMultipart.hash + " multipart=true library",
+	}
+	if !slices.Equal(listing, expected) {
+		c.t.Fatalf("the bucket has %q; expected %q", listing, expected)
+	}
+}
