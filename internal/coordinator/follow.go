@@ -62,7 +62,6 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 			c.view.SetGateways(directory.GatewayAddresses, directory.Settings.GetHeartbeatInterval())
 		}
 		if root.Directory != nil {
-			c.setMembers(directory)
 			isCaughtUp := group.GetStatus().Leader != "" || time.Since(start) > catchUpTimeout
 			if isCaughtUp && (current == nil || current.historyVersion != root.Meta.HistoryVersion) {
 				if current != nil {
@@ -79,15 +78,6 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 			return nil
 		case <-root.Changed:
 		case <-time.After(followInterval):
-		}
-	}
-}
-
-func (c *coordinator) setMembers(directory *wire.Directory) {
-	for _, group := range c.host.ListGroups() {
-		if int(group.ID()) < len(directory.Groups) {
-			members := directory.Groups[group.ID()]
-			group.SetMembers(members.Voters, members.Learners)
 		}
 	}
 }

@@ -50,13 +50,13 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		groups := c.host.ListGroups()
-		isReady := len(groups) > 0
+		isReady := len(groups) > 0 && c.getRoster() != nil
 		for _, group := range groups {
 			status := group.GetStatus()
 			isReady = isReady && status.Leader != "" && !status.Recovering
 		}
 		if !isReady {
-			http.Error(writer, "a replica is recovering or has no leader", http.StatusServiceUnavailable)
+			http.Error(writer, "a replica is recovering or has no leader, or uptime history is being loaded", http.StatusServiceUnavailable)
 		}
 	})
 	server := &http.Server{Addr: c.config.MetricsAddress, Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}

@@ -1138,9 +1138,10 @@ func (x *MissingReference) GetHasFile() bool {
 
 // CoordinatorStatus is one coordinator's view of its replicas.
 type CoordinatorStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False while the coordinator replays uptime history, during which it cannot serve as leader.
+	HasRoster     bool             `protobuf:"varint,3,opt,name=has_roster,json=hasRoster,proto3" json:"has_roster,omitempty"`
+	Replicas      []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,11 +1176,11 @@ func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
 	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *CoordinatorStatus) GetAddress() string {
+func (x *CoordinatorStatus) GetHasRoster() bool {
 	if x != nil {
-		return x.Address
+		return x.HasRoster
 	}
-	return ""
+	return false
 }
 
 func (x *CoordinatorStatus) GetReplicas() []*ReplicaStatus {
@@ -1440,9 +1441,10 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"g\n" +
-	"\x11CoordinatorStatus\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x128\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"l\n" +
+	"\x11CoordinatorStatus\x12\x1d\n" +
+	"\n" +
+	"has_roster\x18\x03 \x01(\bR\thasRoster\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\"\xb3\x01\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
