@@ -51,3 +51,9 @@ Repair copies only the files below floor, so a volume's files can have different
 that one file needed for its third group. That kept all its other files at 6 copies against a limit of 5, for good. Copying the
 needy file first would break the floor rule, and dropping another holder is not allowed. The holder now loses just the files that
 are over the limit. Their tombstones are marked, so that `recover` does not take them for deletes.
+
+## Two rejoining holders
+
+The checker found a file with six copies at a limit of five. Its active holders spanned two groups, and two rejoining holders were both
+kept although either gave it a third. An eviction now counts the other rejoining holders' groups. Relying only on lower placement numbers
+would rule out mutual reliance without any argument about order, but fails when the needed holder has the higher number.

@@ -8,7 +8,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -69,8 +68,8 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 // if no file needs the holder, and otherwise those that are over the limit and do not need it.
 func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (files seqset.Set, isWholeHolder bool) {
 	copies, online := volume.ListCopies(holder), l.listOnlineCopies(volume)
-	safe := copies.Intersect(online).Intersect(l.listSpreadFiles(volume))
-	if safe == copies && holder.Corrupt.Subtract(online).IsEmpty() {
+	safe := copies.Intersect(online)
+	if safe.Intersect(l.listSpreadFiles(volume, (*catalog.Holder).IsWritable)) == copies && holder.Corrupt.Subtract(online).IsEmpty() {
 		return copies.Union(holder.Corrupt), true
 	}
 	counted := computeCoverage(volume, func(other *catalog.Holder) seqset.Set {
@@ -79,7 +78,9 @@ func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (
 		}
 		return volume.ListCopies(other)
 	})
-	return safe.Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
+	// Rejoining holders are reconciled one at a time, so two cannot each rely on the other's group.
+	spread := l.listSpreadFiles(volume, func(other *catalog.Holder) bool { return other.Placement != holder.Placement })
+	return safe.Intersect(spread).Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
 }
 
 // listOnlineCopies returns the files that an online, active holder has.
@@ -92,12 +93,12 @@ func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
 	return copies
 }
 
-// listSpreadFiles returns the files that are on active, unexpired holders in three churn groups.
-func (l *Leader) listSpreadFiles(volume *catalog.Volume) seqset.Set {
+// listSpreadFiles returns the files that the selected holders have in three churn groups, among the counted copies.
+func (l *Leader) listSpreadFiles(volume *catalog.Volume, isSelected func(*catalog.Holder) bool) seqset.Set {
 	copiesByGroup := groupCopies{}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
-			if peer := table.Find(holder.PeerID); holder.IsWritable() && peer.Index >= 0 && !peer.Distrusted && peer.State != policy.StateExpired {
+			if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && !peer.Distrusted && isCounted(&holder, peer) {
 				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
 			}
 		}

@@ -81,3 +81,20 @@ func TestFailingHolderDoesNotDelayOthersRemovals(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOneReturningHolderIsKeptForGroupSpread(t *testing.T) {
+	runSimulation(t, layout{18, 3, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		returning, holders := s.listGroup(2), s.listReadableCopies(file)
+		returning = append(returning, holders[slices.IndexFunc(holders, func(peerID uint64) bool { return !slices.Contains(returning, peerID) })])
+		s.setOnline(false, returning...)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, file)
+		s.setOnline(true, returning...)
+		time.Sleep(policyDay)
+		if copies := s.listDiskCopies(file); len(copies) != 4 || s.countGroups(copies) != 3 {
+			s.t.Fatalf("copies are on %v; expected the three active holders and the one that adds a third group", copies)
+		}
+		s.requireAccurateCatalog(file)
+	})
+}
