@@ -21,6 +21,8 @@ const (
 	// minProbeDelay is the least silence before a probe, and the least time that a peer gets to answer it.
 	minProbeDelay = 25 * time.Millisecond
 	probeTimeout  = 5 * time.Second
+	// quietBytes is what a peer's uplink could have sent during a silence before the peer is probed.
+	quietBytes = 2 << 10
 	// maxProbeSampleFactor, times the probe delay, is the longest round trip that counts as a sample.
 	maxProbeSampleFactor = 8
 	// reprobeInterval is the least time between probes of a peer that stays silent.
