@@ -1,0 +1,120 @@
+# Making the main job fit on one machine
+
+## Problem
+
+The baseline used 11 cores for 2,000 reads/s and 167 uploads/s, and the target is 40,000 reads/s on 32 cores.
+[The main job](../docs/main-job.md) has the command, the scaling and the final figures. Unless a row says otherwise, each
+figure here is one 15 s run of that job (21:00 to midnight) on real processes. Commit `c59c5bc` has the scheduling
+alternatives, selected by the environment variable `HOLDFAST_EXPERIMENT`.
+
+## Roofline
+
+| Resource | Demand | Limit |
+| --- | --- | --- |
+| Uplinks at night | 290 MB/s after the cache; 655 MB/s without it | 1,030 MB/s if every online peer were saturated |
+| Gateway CPU | 40,000 responses at 38 µs (`net/http`), and 290 MB/s through TLS, AES-GCM and SHA-256 | 2.1 cores; measured 10 |
+| Peer CPU | 290 MB/s through TLS | 0.3 cores; measured 5.4 |
+| Upload syncs | Three copies and two Raft entries | 10,000 to 17,000 syncs/s on this disk, so 2,000 to 3,300 uploads/s without group commit |
+
+The CPU limits assume busy processes with warm caches. Here 600 processes each wake about 40 times a second, and a wakeup
+costs far more than the bytes. We remain 5 times above the gateway's limit and 18 times above the peers'. The gateway's profile
+is flat: socket writes 14%, the scheduler 11%, allocation 8%, choosing holders 3%.
+
+## CPU
+
+`perf` showed that a peer spent 14% of its time in the runtime's monitor thread, 11% in futex calls and 14% in the scheduler.
+
+| Change | Own gain |
+| --- | --- |
+| One processor for each peer, instead of two | Peers 7.7 to 5.5 cores |
+| Raw system calls for sockets and for cached pack reads (`preadv2` with `RWF_NOWAIT`), which do not wake the monitor thread; recycled buffers; one write for a small extent; fewer `statfs` calls | Peers 11.5–12.4 to 7.7 cores together, with more peers online in the first figure. Not measured separately. |
+| Eight processors for each server, instead of 32 | 3,504 misses to none, and p99 663 to 32 ms. All misses were in the first hour, with empty caches. |
+| Arriving bytes count as an answer to a probe | 2,406 probes to 53–64 in the first 7 s |
+| Copy reports every 200 ms instead of 20 ms; a heap ballast for coordinators | Not measured separately |
+
+The raw pack read has a cost. `RWF_NOWAIT` does not wait for data, but the kernel may still wait for file system metadata,
+and the peer then answers nothing until it returns. Gateways treat such a peer as silent.
+
+Wrong guess: the first run of each series on a fresh virtual machine missed 5 to 48% of an hour's reads, and we blamed the
+setting under test twice. The host was taking up to 8 cores, and less in each later run. Touching 32 GB of memory before
+the series reduced that, so the cause is probably the host's first mapping of guest pages.
+
+An overload used to feed itself: lookups slower than 30 ms were repeated on the replicas, and one run had 64,261 such
+hedges for 38,778 lookups. Batched lookups cut that to about a tenth of the lookups in later overloaded runs.
+
+## Stripes
+
+| Stripe | p99, ms | p99.9, ms | Maximum, ms | Fetches |
+| --- | --- | --- | --- | --- |
+| Always 256 KiB | 32 | 126 | 1,805 | 263,000 |
+| **64 to 256 KiB, by uplink** | 27–33 | 82–97 | 373–1,339 | 281,000–284,000 |
+
+The second row covers the four other runs of that series. At a quarter of the scale, p99.9 fell from 97 to 67 ms.
+p99 does not change, because a file at that percentile has three chunks and usually one fast holder.
+
+## Hedging
+
+p99, p99.9 and maximum in ms. The last column counts one gateway's hedges in about 73,000 fetches.
+
+| Threshold | Full scale | Quarter scale, 12 hours | Hedges |
+| --- | --- | --- | --- |
+| None; only silent holders are replaced | 27, 84, 1,339 and 43, 104, 366 | 36, 87, 568 | 0 |
+| **95th percentile and half the transfer time; 1 in 16** | 32, 97, 402 | 30, 67, 228 | 501 |
+| 80th percentile and a tenth of the transfer time; 1 in 5 | 33, 90, 373 and 37, 89, 671 | 26, 77, 252 | 1,146–1,234 |
+
+The differences in p99 are within the variation between runs. Hedging seems to shorten the longest reads. The aggressive
+threshold doubles the duplicates on scarce uplinks for no clear gain, so the threshold stays.
+
+## Sparing the stable peers
+
+The most stable 5% of peers should serve at most 15% of the reads. They served 34% at first, when they held 33% of the bytes.
+Placement changed during these runs, so each row gives their share of the stored bytes too.
+
+| Rule | Scale | Stored | Fetches | p99, ms |
+| --- | --- | --- | --- | --- |
+| Cost up to doubled by served bytes | quarter | 21% | 36% | 9 |
+| Up to 40 ms added for holders that served more than the mean | quarter | 22% | 26% | 30 |
+| The same with 100 ms | quarter | 22% | 26% | 127 |
+| 40 ms added for the 5% with the most uptime | quarter | 13% | 3% | 80 (busy machine) |
+| Cost up to doubled by served bytes | full | 15% | 17% | 27 |
+| **5 ms added for the 5% with the most uptime** | full | 15% | 8% | 27–32 |
+
+We expected feedback on served bytes to suffice. It cannot: a file's other holders are also well above the average peer, so
+equal shares among them still leave the stable peers far above 15%, and the reads move to slow uplinks. The coordinators
+already know each peer's uptime, and a lookup now carries one bit for each holder. The stable peers still serve 15 to 20% of
+the bytes, because large stripes need their uplinks.
+
+## Closing a volume when a holder is late
+
+Each upload now names the peers that are not answering the gateway's probes. The leader closes an open volume that gained a
+late holder, and draws up to three holder sets for the next one. It keeps no state about them, so a wrong suspicion only
+closes a volume early.
+
+| Completion bytes | Without | With |
+| --- | --- | --- |
+| Quarter scale, 12 hours | 1.06 MB | 0.12–0.43 MB (five runs) |
+| Full scale, 3 hours | 0.31 MB | 0.03–0.36 MB (five runs) |
+
+Three hours have too few silent departures of open volumes' holders to show the gain.
+
+## Uploads
+
+A 16 KiB upload at target 3 costs 1.2 ms of CPU: 0.56 on the peers (a quarter of it in fsync), 0.39 on the gateway and 0.26 on
+the coordinator. Eight cores allow 6,600 a second. With 64 connections, 1.8 cores stay idle, because each upload waits for
+three syncs in sequence: intent, copies, commit. With 256 connections, batches grow and the cost falls to 0.88 ms.
+Writing the copies during the intent's sync would remove a step, but the intent is what bounds the number of copies.
+Writing a pack's watermark less often would save a page in each sync, but would weaken the detection of a restored file.
+We tried neither.
+
+When 4,096 uploads were writing in the background, a new one used to cancel its own writes, including those to healthy
+peers. It now cancels the oldest upload, which waits only for slow ones. This change was not measured.
+
+## Very slow uplinks
+
+A run on many machines scaled files and uplinks both by 1/366, kept the deadlines of the full-size files, and missed 9% of the reads.
+We reproduced that with 400 peers, 533 reads/s and uplinks from 1.7 kB/s. Our guess was that probes used up the uplinks: bytes
+arrive in bursts that are far more than 25 ms apart. A peer is now probed only after the time in which it could have sent 2 KiB.
+That cut the probes from 9,412 to 578 in 7 s, but not the misses: 499 and 490 in the first three hours, about 3%.
+
+The cause remains open. At that scale a 64 KiB chunk stands for 24 MB, so files are not striped, and a small response can wait many
+seconds behind a large one on the same uplink. Real files would be cut 366 times finer, but we have not shown that this removes the misses.
