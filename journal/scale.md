@@ -46,6 +46,28 @@ An event-driven queue for each kind of work would visit nothing twice. It was no
 The backlog itself came from the gateways. An acknowledged upload holds one of 4,096 background slots until its slowest holder
 answers. One overloaded machine with 3% of the peers filled them, and new uploads then cancelled their writes to healthy peers:
 the preload ended with 6.56 copies per file. At 11,000 uploads/s, no machine was overloaded, and nothing was owed.
+A full table now cancels its oldest upload instead of the newest. The overload was not repeated after that change.
+
+### Gateways did not scale linearly
+
+| Variant | 8 gateways | 16 gateways |
+| --- | --- | --- |
+| Requests in strict rotation | 74% of linear | 66% (70% without the cold run) |
+| Peers linked to every gateway, so that nothing is forwarded | 80% | 76% |
+| Forwarding, and each request to the gateway with the fewest in flight | 93% | 77% |
+
+Forwarding was the first guess, and explained only part. One machine's tunnel process was saturated at every size, and rotation held the
+others to its rate. The last two changes were not combined, and the last row ran on a build that was 12 minutes newer. What bounds sixteen balanced gateways was not established: the load
+generators' own lag rose from 3 ms to 18 to 28 ms there, so they may be part of it.
+
+### Uplinks at the full demand
+
+With uplinks scaled exactly as the files, 30,000 peers and default gateways, the worst hour missed 10.5% of reads. A 30 s probe before
+the day had missed only 0.04%, which was misleading: queues took about 100 s to build. The rate did not fall when the online peers
+rose from 13,600 to 21,000, so the overload sustains itself. The cause was not profiled. A guess is that fetches and hedges which are
+already late keep slow holders' queues full; shedding them is untried.
+
+Partitioned caches cut the fetches for each read from 0.53 to 0.34, and the worst hour to 0.000068. That run's build was 12 minutes newer.
 
 ## Wrong guesses
 
