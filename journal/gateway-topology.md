@@ -41,8 +41,9 @@ the file exists, ask the owner for each segment, and check the whole hash themse
 
 It halves the bytes taken from peers, and a flash crowd fetches a file once instead of once per gateway. It costs 21% of the
 throughput, and an uncached read waits for one more hop and lookup. Where uplinks are the limit, as they are for the archive, that is
-the better trade. It is off by default all the same: one end-to-end test covers deletes and a paused owner, but neither the promise
-checker nor the main job has run with it. Turn it on with three or more gateways and busy uplinks.
+the better trade. It was off by default at first, because neither the promise checker nor the main job had run with it. The day with
+30,000 peers decided it: at the archive's demand on uplinks, the worst hour missed 10.5% of reads without it and 0.0068% with it. It is
+now on from three gateways. Two gateways were not measured; they can at most double the cache.
 
 ## Several connections per server pair
 

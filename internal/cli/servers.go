@@ -168,7 +168,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
 	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the content cache; 0 disables it")
-	flags.BoolVar(&config.PartitionCache, "partition-cache", false, "cache each file on one gateway, which the others ask before the peers")
+	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "with three or more gateways, cache each file on one, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")

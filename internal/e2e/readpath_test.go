@@ -72,8 +72,8 @@ func withThreeCachingGateways(isPartitioned bool) func(*localcluster.Options) {
 	return func(options *localcluster.Options) {
 		options.GatewayCount, options.GatewayCacheBytes = 3, 64<<20
 		options.EditNode = func(node *localcluster.Node) {
-			if node.Role == localcluster.RoleGateway && isPartitioned {
-				node.Command = append(node.Command, "--partition-cache")
+			if node.Role == localcluster.RoleGateway && !isPartitioned {
+				node.Command = append(node.Command, "--partition-cache=false")
 			}
 		}
 	}

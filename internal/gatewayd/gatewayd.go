@@ -59,9 +59,8 @@ type Config struct {
 	Cluster            *identity.ClusterFile
 	// CacheBytes is the size of the content cache. Zero disables it.
 	CacheBytes int64
-	// PartitionCache caches each file on one gateway. With six gateways it halves the bytes read from peers and costs a
-	// fifth of the throughput. It is off because the promise checker has not covered it; turn it on when uplinks are the
-	// limit. See journal/gateway-topology.md.
+	// PartitionCache caches each file on one gateway, once there are three. With six it halves the bytes read from peers
+	// and costs a fifth of the throughput, so turn it off only if CPU is the limit. See journal/gateway-topology.md.
 	PartitionCache bool
 	MaxFileBytes   int64
 	PublicRead     bool
@@ -124,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	var getCacheOwner func(key uint64) link.Caller
-	if config.PartitionCache {
+	if config.PartitionCache && config.CacheBytes > 0 {
 		getCacheOwner = d.peers.GetOwnerGateway
 	}
 	files, err := gateway.New(gateway.Config{

@@ -2,11 +2,18 @@ package presence
 
 import "github.com/selwyn-commons/holdfast/internal/link"
 
+// minPartitionedGateways is the number of gateways from which partitioned caches save more than their extra hop costs.
+const minPartitionedGateways = 3
+
 // GetOwnerGateway returns a caller for the responsive gateway that ranks first for key, or nil if that is the local
-// gateway or there is none. Calls end when the gateway becomes unresponsive.
+// gateway or there are too few to partition. Calls end when the gateway becomes unresponsive.
 func (v *View) GetOwnerGateway(key uint64) link.Caller {
+	gateways := *v.gateways.Load()
+	if len(gateways) < minPartitionedGateways {
+		return nil
+	}
 	var owner *gateway
-	for _, candidate := range *v.gateways.Load() {
+	for _, candidate := range gateways {
 		if candidate.address != v.localAddress && !candidate.monitor.IsResponsive() {
 			continue
 		}
