@@ -40,7 +40,7 @@ On a quiet machine, the pool, ballast, single write and stack growth together (9
 | Fetching on the first reader's goroutine | 21,500–26,600 reads/s against 23,000–25,000. A cancelled reader could not return while others share its fetch. |
 | Always yielding before a write, to merge more | 19,000–23,500 against 21,500–23,400. |
 | [More connections between servers](gateway-topology.md) | No gain. |
-| Another HTTP server | Not built. `net/http` is about 25 of 280 µs, and HTTP/2, S3 and the dashboard depend on it. |
+| Another HTTP server | Not built. `net/http` is about a tenth of an uncached small read, and HTTP/2, S3 and the dashboard depend on it. |
 | A memory limit instead of ballast | Not built. The live heap can grow by over 1 GiB of transfers, and near a limit the collector runs continuously. |
 
 Wrong guesses:
@@ -52,7 +52,7 @@ Wrong guesses:
 
 ## What remains
 
-An uncached 16 KiB read costs about 280 µs, and three times MinIO would be 143. Serving a cached one already costs 54. SHA-256 and three
+An uncached 16 KiB read costs 235 to 270 µs, and three times MinIO would be 143. Serving a cached one already costs 54. SHA-256 and three
 AES-GCM passes add 33, and the peer's system calls and wakeup with the gateway's side of them about 60, so the target is at or below the floor
 of one call per read. `perf` puts 15% in context switches and wakeups, and no function of Holdfast's above 1%.
 
