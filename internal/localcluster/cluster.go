@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -43,6 +44,8 @@ type Cluster struct {
 	pool        *link.Pool
 	client      *clusterclient.Client
 	unlock      func() error
+	// portReservation is nil unless the ports were selected automatically.
+	portReservation net.Listener
 
 	// nodes and nodesByName do not change after Start.
 	nodes       []*node
@@ -115,6 +118,9 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if c.layout, err = resolveLayout(&c.options); err != nil {
 		return err
 	}
+	if c.portReservation, err = c.layout.reservePorts(); err != nil {
+		return err
+	}
 	if err := c.defineNodes(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
@@ -168,6 +174,9 @@ func (c *Cluster) Stop() {
 		// Servers stop first, so that they do not record the shutdown as the departure of every peer.
 		stopNodes(c.listNodes(RoleGateway, RoleCoordinator))
 		stopNodes(c.listNodes(RolePeer))
+		if c.portReservation != nil {
+			_ = c.portReservation.Close()
+		}
 		if err := c.unlock(); err != nil {
 			c.options.Logger.Warn("cannot unlock the cluster's directory", "error", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,10 +21,6 @@ const (
 	layoutFileName = "layout.json"
 	layoutVersion  = 1
 
-	// Free ports are selected below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-	minFreePort          = 10000
-	maxFreePort          = 32000
-	maxPortSearchCount   = 100
 	maxServerCountByRole = 100
 )
 
@@ -81,7 +76,7 @@ func (l *layout) save(directory string) error {
 	return fsutil.WriteJSONAtomic(filepath.Join(directory, layoutFileName), l)
 }
 
-// resolveLayout fills the defaults of options, checks them against the stored cluster, and checks that the ports are free.
+// resolveLayout fills the defaults of options, and checks them against the stored cluster.
 func resolveLayout(options *Options) (*layout, error) {
 	stored, err := loadLayout(options.Directory)
 	if err != nil {
@@ -116,10 +111,7 @@ func resolveLayout(options *Options) (*layout, error) {
 	if err := result.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	if result.BasePort == 0 {
-		return result, result.selectFreePorts()
-	}
-	return result, result.checkPorts()
+	return result, nil
 }
 
 func (l *layout) listPeerOptions() []PeerOptions {
@@ -207,29 +199,4 @@ func (l *layout) listCoordinatorAddresses() []string {
 
 func (l *layout) listMetricsAddresses() []string {
 	return l.listAddresses(3*l.GatewayCount+l.CoordinatorCount, l.CoordinatorCount, 1)
-}
-
-func (l *layout) checkPorts() error {
-	for offset := range l.countPorts() {
-		listener, err := net.Listen("tcp", l.getAddress(offset))
-		if err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d: %w; stop the program that uses the port, or create the cluster with another base port",
-				l.BasePort, l.BasePort+l.countPorts()-1, err)
-		}
-		if err := listener.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *layout) selectFreePorts() error {
-	var err error
-	for range maxPortSearchCount {
-		l.BasePort = minFreePort + rand.IntN(maxFreePort-minFreePort-l.countPorts())
-		if err = l.checkPorts(); err == nil {
-			break
-		}
-	}
-	return err
 }
