@@ -37,10 +37,10 @@ and the peer then answers nothing until it returns. Gateways treat such a peer a
 
 Wrong guess: the first run of each series on a fresh virtual machine missed 5 to 48% of an hour's reads, and we blamed the
 setting under test twice. The host was taking up to 8 cores, and less in each later run. Touching 32 GB of memory before
-the series reduced that, so the cause is probably the host's first mapping of guest pages.
+the series reduced that, so the host's first mapping of guest pages may be one cause. A later series lost 6.6 cores in spite of it.
 
 An overload used to feed itself: lookups slower than 30 ms were repeated on the replicas, and one run had 64,261 such
-hedges for 38,778 lookups. Batched lookups cut that to about a tenth of the lookups in later overloaded runs.
+hedges for 38,778 lookups. With batched lookups, later overloaded runs had 2 to 14 hedges for 100 lookups.
 
 ## Stripes
 
@@ -93,7 +93,7 @@ closes a volume early.
 | Completion bytes | Without | With |
 | --- | --- | --- |
 | Quarter scale, 12 hours | 1.06 MB | 0.12–0.43 MB (five runs) |
-| Full scale, 3 hours | 0.31 MB | 0.03–0.36 MB (five runs) |
+| Full scale, 3 hours | 0.31 MB | 0.03–0.36 MB (five runs in one series) |
 
 Three hours have too few silent departures of open volumes' holders to show the gain.
 
