@@ -40,3 +40,35 @@ All three needed a target of 3 or 4, and the first two a departure timeout of se
 With one pool of readers, reads of absent files blocked every reader while the catalog was down: ten seeds gave 579,000
 requests in 185 s on 8 shared cores. Separate readers for stored files, and more of them at gateways with a cache, gave
 2,390,000 in 160 s. Most of that gain is cache hits, which test little, so the report counts them and each rule's applications.
+
+## Earlier campaigns
+
+These ran before the last fixes. `docs/promises.md` has the current figures.
+
+`make check CHECK_FLAGS=--loop-disks` took 10 min 42 s on 8 cores of a shared 32-vCPU AMD EPYC virtual machine, with real
+processes on loopback and the disk images in memory. It reported no violation in 20 seeds. That campaign had no names
+and no late duplicates; the shorter one below the table has both.
+
+| Quantity | Count |
+| --- | --- |
+| Requests | 11,592,297 |
+| Of those: cache hits; uploads; deletes | 8,610,028; 117,445; 52,086 |
+| Faults, of 54 combinations of kind and target | 394 |
+| Acknowledgements checked against disks | 59,387 |
+| Reads with a provably reachable holder, all answered | 2,576,693 |
+| Failed reads of stored files without such a holder | 18,220 |
+| Uploads and deletes in flight when a coordinator's fault began | 2,797 |
+| Repair copies | 3,040 |
+| Files that reached the copy limit | 3,738 |
+| Returns of a third or more of the peers after the departure timeout | 24 |
+| Copies dropped from returning expired peers | 663 |
+| Copies beyond `target` from uploads that met a fault or a delay | 3,806 |
+| Reads of deleted files at a gateway that may have had no lease | 5 |
+| Listed copies missing from rotten disks | 6 |
+| Files lost | 0 |
+
+```sh
+holdfast-lab check --seed 600 --seeds 10 --parallel 5 --duration 80s --read-rate 3000 --write-rate 120 --loop-disks
+```
+
+This took 3 min 25 s on the same cores. It found no violation in 2,008,139 requests by hash, 43,824 requests for 3,483 names, and 183 faults.
