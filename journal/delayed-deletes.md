@@ -44,3 +44,7 @@ With those changed, the old behaviour gave 1,831 wrong 404s and 8 removed copies
 A gateway remembers recent deletes, so that peers cannot revive a file while the catalog is unreachable. It remembered only the
 file ID. Content that was deleted, uploaded again through another gateway, and read during a catalog outage was unavailable.
 This had been written down as a known cost, but it breaks promise 3. Tombstones now name the volume and the generation.
+
+## The repeat
+
+After the last fix, the same faults on 13 machines, with three gateways, gave no violation in 338,276 requests.

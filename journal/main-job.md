@@ -118,3 +118,25 @@ That cut the probes from 9,412 to 578 in 7 s, but not the misses: 499 and 490 in
 
 The cause remains open. At that scale a 64 KiB chunk stands for 24 MB, so files are not striped, and a small response can wait many
 seconds behind a large one on the same uplink. Real files would be cut 366 times finer, but we have not shown that this removes the misses.
+
+## An earlier comparison with the baseline, on a quieter host
+
+It missed no read in three runs. The final comparison in `docs/main-job.md` fell behind in one of three, so this one alone
+would overstate the margin.
+
+| | `baseline` | Current | Target |
+| --- | --- | --- | --- |
+| Worst hour's miss rate | 2.6 to 14.5% | 0 | 0.01% |
+| Misses in 1 million reads | 5,284 to 104,477 | 0 | |
+| p50, ms | 55 to 143 | 0.8 to 0.9 | |
+| p99, ms | 529 to 1,101 | 29 to 31 | |
+| p99.9, ms | 1,037 to 1,480 | 96 to 101 | |
+| p99 of the evening hour over that of 20:00 | | 1.5 to 1.8 | 2 |
+| p99 of the worst hour over that of 20:00 | | 1.8 to 2.05 | 2 |
+| Upload p50 and p99, ms | 102 to 239; 473 to 967 | 7 to 8; 16 to 19 | |
+| Uploads refused, violations, unreachable files | 0 | 0 | |
+| Repair bytes | 0 | 0 | |
+| Completion bytes | 0.4 to 2.2 MB | 0.02 to 0.26 MB | |
+| Copies per file | 7.99 | 8.00 | |
+| Fetches served by the most stable 5% of peers | Not measured | 9 to 11% (16 to 20% of the bytes) | 15% |
+| Cores of the peers | 11.5 to 12.4 | 5.3 to 5.5 | |
