@@ -98,3 +98,24 @@ func TestOnlyOneReturningHolderIsKeptForGroupSpread(t *testing.T) {
 		s.requireAccurateCatalog(file)
 	})
 }
+
+func TestOnlyReachableCopyStaysOverTheLimit(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		returning := s.listReadableCopies(file)[0]
+		s.setOnline(false, returning)
+		time.Sleep(4 * policyDay)
+		others := s.listReadableCopies(file)
+		s.setOnline(false, others...)
+		s.setOnline(true, returning)
+		time.Sleep(policyDay)
+		if copies := s.listReadableCopies(file); !slices.Equal(copies, []uint64{returning}) || s.getStatus().OverLimitFiles != 1 {
+			s.t.Fatalf("readable copies are on %v and status is %v; expected peer %d, reported as over the limit", copies, s.getStatus(), returning)
+		}
+		s.setOnline(true, others[0])
+		time.Sleep(policyHour)
+		if copies := s.listDiskCopies(file); slices.Contains(copies, returning) || s.getStatus().OverLimitFiles != 0 {
+			s.t.Fatalf("copies are on %v and status is %v; expected peer %d to be dropped", copies, s.getStatus(), returning)
+		}
+	})
+}
