@@ -54,17 +54,15 @@ var (
 	storedPhoto, storedMultipart      = makeStoredFile("photo", 2000), makeStoredFile("multipart", 3000)
 )
 
-// waitForStoredPorts waits for a concurrent run of these tests to release the ports.
-func waitForStoredPorts(t *testing.T) {
+// reserveStoredPorts excludes concurrent runs of the test, by listening on the next port until the test ends. The
+// cluster's own ports are free whenever its nodes are stopped, so they cannot serve as the lock.
+func reserveStoredPorts(t *testing.T) {
 	(&testCluster{t: t}).waitUntil(func() error {
-		for offset := range storedPortCount {
-			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", storedBasePort+offset))
-			if err != nil {
-				return err
-			}
-			_ = listener.Close()
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", storedBasePort+storedPortCount))
+		if err == nil {
+			t.Cleanup(func() { _ = listener.Close() })
 		}
-		return nil
+		return err
 	})
 }
 
@@ -144,7 +142,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c := &testCluster{t: t, options: localcluster.Options{Directory: directory, Executable: executable, GatewayCacheBytes: -1}}
 	c.require(os.CopyFS(directory, archive))
 	requireStoredHistory(t, filepath.Join(directory, "nodes", "coordinator-0", "groups", "group-0"))
-	waitForStoredPorts(t)
+	reserveStoredPorts(t)
 	c.open()
 	defer c.Stop()
 	defer c.client.Close()
