@@ -11,7 +11,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"log/slog"
+	"sync"
 )
 
 const redactedKey = "[cluster key]"
@@ -28,13 +30,28 @@ func NewKey() Key {
 
 // Derive returns a secret that is independent for each pair of purpose and context.
 func (k Key) Derive(purpose string, context []byte) [32]byte {
-	input := make([]byte, 0, 4+len(purpose)+len(context))
-	input = binary.BigEndian.AppendUint32(input, uint32(len(purpose)))
-	input = append(append(input, purpose...), context...)
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write(input)
-	return [32]byte(mac.Sum(nil))
+	state := deriverPool.Get().(*deriver)
+	defer deriverPool.Put(state)
+	if state.mac == nil || !hmac.Equal(state.key[:], k[:]) {
+		state.key = k
+		state.mac = hmac.New(sha256.New, state.key[:])
+	}
+	state.buffer = binary.BigEndian.AppendUint32(state.buffer[:0], uint32(len(purpose)))
+	state.buffer = append(append(state.buffer, purpose...), context...)
+	state.mac.Reset()
+	state.mac.Write(state.buffer)
+	state.buffer = state.mac.Sum(state.buffer[:0])
+	return [32]byte(state.buffer)
 }
+
+// deriver is an HMAC that has processed its key, which is most of the work of a derivation.
+type deriver struct {
+	key    Key
+	mac    hash.Hash
+	buffer []byte
+}
+
+var deriverPool = sync.Pool{New: func() any { return new(deriver) }}
 
 // String returns a placeholder, which keeps the key out of error messages.
 func (Key) String() string { return redactedKey }

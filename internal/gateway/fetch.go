@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
@@ -19,6 +21,10 @@ const (
 	overdueDelay  = 300 * time.Millisecond
 	fetchTimeout  = time.Minute
 
+	// A late request is checked again after its age divided by checksPerAge, and at least every maxCheckInterval.
+	checksPerAge     = 4
+	maxCheckInterval = 200 * time.Millisecond
+
 	// While a fetch waits for stalled holders, it asks those that were unreachable or overloaded again.
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
@@ -28,7 +34,10 @@ const (
 	detourSecondsPerByte = 0.1e-6
 )
 
-var errCorruptCopy = link.Errorf(link.CodeCorrupt, "the copy failed verification")
+var (
+	errCorruptCopy = link.Errorf(link.CodeCorrupt, "the copy failed verification")
+	errNoResponse  = errors.New("no response")
+)
 
 // fetcher reads one file's chunks from its holders.
 type fetcher struct {
@@ -47,7 +56,7 @@ func sliceChunk(data []byte, index, chunkSize int64) []byte {
 	return data[start:end:end]
 }
 
-// stripeFetch is the requests for one stripe. Only the goroutine in run uses its fields.
+// stripeFetch is the requests for one stripe. Its fields belong to superviseAttempts while that runs, and otherwise to run.
 type stripeFetch struct {
 	*fetcher
 	chunks chunkRange
@@ -55,60 +64,105 @@ type stripeFetch struct {
 	// missingChunks has a bit for each chunk that is not yet verified.
 	missingChunks   uint
 	hasRefusedRange bool
+	hasHedged       bool
+	// failure is the most informative error of the finished attempts.
+	failure error
 
-	attempts  []*attempt
-	results   chan *attempt
-	hasHedged bool
+	attempts []*attempt
+	// firstAttempt and inlineAttempts save the allocations of a fetch with one attempt.
+	firstAttempt   attempt
+	inlineAttempts [1]*attempt
+	resultsOnce    sync.Once
+	results        chan *attempt
+	supervisor     sync.WaitGroup
 }
 
 // attempt is one request to one holder.
 type attempt struct {
 	estimate
+	request    wire.ReadRequest
 	startedAt  time.Time
 	isFinished bool
-	// The request's goroutine sets payload and err before it sends the attempt to results.
+	// runAttempt sets payload and err before the attempt is sent to results.
 	payload []byte
 	err     error
 }
 
+// run makes the first request on the calling goroutine. A supervisor starts only if that request fails or is late, so
+// a fetch notices the end of ctx up to one probe delay after its start.
 func (f *stripeFetch) run(ctx context.Context) error {
-	// Returning cancels the requests that lost.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	scheduler := f.gateway.scheduler
-	scheduler.earnHedgeToken()
-	f.results = make(chan *attempt, 1)
 	if len(f.attempts) == 0 {
 		return fmt.Errorf("%w: the file has no holder", ErrUnavailable)
 	}
-	f.sendRequest(ctx, f.attempts[0])
-	timer := time.NewTimer(min(f.attempts[0].duration+scheduler.getTailLatency(), scheduler.getProbeDelay()))
-	defer timer.Stop()
+	// Cancelling requestContext ends the requests that lost.
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	scheduler, first := f.gateway.scheduler, f.attempts[0]
+	scheduler.earnHedgeToken()
+	f.supervisor.Add(1)
+	timer := time.AfterFunc(min(first.duration+scheduler.getTailLatency(), scheduler.getProbeDelay()), func() {
+		defer f.supervisor.Done()
+		defer cancel()
+		f.failure = f.superviseAttempts(ctx, requestContext)
+	})
+	f.gateway.runAttempt(requestContext, first)
+	if !timer.Stop() {
+		f.deliverAttempt(requestContext, first)
+		f.supervisor.Wait()
+		return f.failure
+	}
+	if f.finishAttempt(first); f.missingChunks == 0 {
+		return nil
+	}
+	return f.superviseAttempts(ctx, requestContext)
+}
 
-	var failure error
-	for {
+// superviseAttempts starts further requests until the stripe is complete or every holder has failed.
+func (f *stripeFetch) superviseAttempts(ctx, requestContext context.Context) error {
+	timer := time.NewTimer(f.getCheckInterval())
+	defer timer.Stop()
+	for ctx.Err() == nil && f.advanceAttempts(requestContext) {
+		timer.Reset(f.getCheckInterval())
 		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-		case finished := <-f.results:
-			finished.isFinished = true
-			err := f.acceptResult(finished)
-			if f.missingChunks == 0 {
+		case finished := <-f.getResults():
+			if f.finishAttempt(finished); f.missingChunks == 0 {
 				return nil
 			}
-			if failure == nil || link.GetCode(err) != link.CodeUnavailable {
-				failure = fmt.Errorf("peer %016x: %w", finished.peer.id, err)
-			}
 		case <-timer.C:
-			timer.Reset(scheduler.getProbeDelay() / 2)
+		case <-ctx.Done():
+		case <-f.gateway.ctx.Done():
+			return fmt.Errorf("%w: the gateway is closed", ErrUnavailable)
 		}
-		if !f.advanceAttempts(ctx) {
-			if failure == nil {
-				failure = errors.New("no response")
-			}
-			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
-				ErrUnavailable, len(f.file.holders), f.chunks.first, f.chunks.end-1, failure)
-		}
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
+		ErrUnavailable, len(f.file.holders), f.chunks.first, f.chunks.end-1, cmp.Or(f.failure, errNoResponse))
+}
+
+// getCheckInterval grows with the age of the newest request, so that a backlog of fetches costs little CPU.
+func (f *stripeFetch) getCheckInterval() time.Duration {
+	age := time.Since(f.attempts[len(f.attempts)-1].startedAt)
+	return max(f.gateway.scheduler.getProbeDelay()/2, min(age/checksPerAge, maxCheckInterval))
+}
+
+func (f *stripeFetch) getResults() chan *attempt {
+	f.resultsOnce.Do(func() { f.results = make(chan *attempt, 1) })
+	return f.results
+}
+
+func (f *stripeFetch) deliverAttempt(requestContext context.Context, finished *attempt) {
+	select {
+	case f.getResults() <- finished:
+	case <-requestContext.Done():
+	}
+}
+
+func (f *stripeFetch) finishAttempt(finished *attempt) {
+	finished.isFinished = true
+	if err := f.acceptResult(finished); err != nil && (f.failure == nil || link.GetCode(err) != link.CodeUnavailable) {
+		f.failure = fmt.Errorf("peer %016x: %w", finished.peer.id, err)
 	}
 }
 
@@ -226,34 +280,35 @@ func (f *stripeFetch) startNextAttempt(ctx context.Context) bool {
 	return ok
 }
 
-// reserveHolder adds the stripe to a holder's load. The caller must pass the result to sendRequest.
+// reserveHolder adds the stripe to a holder's load. The result must be passed to runAttempt, which removes it again.
 func (f *stripeFetch) reserveHolder(now time.Time, holder estimate) *attempt {
-	reserved := &attempt{estimate: holder, startedAt: now}
+	reserved := &f.firstAttempt
+	if len(f.attempts) == 0 {
+		f.attempts = f.inlineAttempts[:0]
+	} else {
+		reserved = new(attempt)
+	}
+	*reserved = attempt{estimate: holder, startedAt: now, request: wire.ReadRequest{
+		VolumeId: f.file.volumeID, FileId: f.file.id[:], Offset: f.chunks.getSealedOffset(), Length: f.chunks.getSealedLength(f.file.size),
+	}}
 	f.attempts = append(f.attempts, reserved)
-	holder.peer.addOutstandingBytes(f.chunks.getSealedLength(f.file.size))
+	holder.peer.addOutstandingBytes(reserved.request.Length)
 	return reserved
 }
 
 func (f *stripeFetch) sendRequest(ctx context.Context, started *attempt) {
-	request := &wire.ReadRequest{
-		VolumeId: f.file.volumeID, FileId: f.file.id[:], Offset: f.chunks.getSealedOffset(), Length: f.chunks.getSealedLength(f.file.size),
-	}
-	g, results := f.gateway, f.results
-	g.startGoroutine(func() {
-		g.runAttempt(ctx, started, request)
-		select {
-		case results <- started:
-		case <-ctx.Done():
-		}
+	f.gateway.startGoroutine(func() {
+		f.gateway.runAttempt(ctx, started)
+		f.deliverAttempt(ctx, started)
 	})
 }
 
-func (g *Gateway) runAttempt(ctx context.Context, a *attempt, request *wire.ReadRequest) {
+func (g *Gateway) runAttempt(ctx context.Context, a *attempt) {
 	var answer *wire.ReadResponse
-	answer, a.payload, a.err = wire.Read.CallWithPayload(ctx, g.peers.Route(a.peer.id), request, nil)
+	answer, a.payload, a.err = wire.Read.CallWithPayload(ctx, g.peers.Route(a.peer.id), &a.request, nil)
 	now := time.Now()
 	elapsed := now.Sub(a.startedAt)
-	a.peer.addOutstandingBytes(-request.Length)
+	a.peer.addOutstandingBytes(-a.request.Length)
 	switch {
 	case a.err == nil:
 		g.metrics.fetchSuccesses.Inc()

@@ -172,16 +172,10 @@ func (g *Gateway) readCachedSegments(file *location, content *Content) bool {
 
 // fetchContent completes content from a response that equal reads share.
 func (g *Gateway) fetchContent(ctx context.Context, resolved resolution, sha256 [32]byte, content *Content) error {
-	shared := g.joinResponse(resolved, sha256, content)
-	var err error
-	select {
-	case <-shared.done:
-		err = shared.err
-	case <-ctx.Done():
-		err = fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-	}
+	file := resolved.file
+	key := responseKey{sha256, content.offset, content.Length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed, content.origin}
+	shared, err := g.awaitResponse(ctx, file, key)
 	if err != nil {
-		g.releaseResponse(shared)
 		return err
 	}
 	content.shared, content.segments, content.CacheHit = shared, shared.segments, !shared.hasFetched.Load()

@@ -9,8 +9,12 @@ import (
 	"sync/atomic"
 )
 
-// segmentWindow is the number of segments that one response fetches at a time.
-const segmentWindow = 4
+const (
+	// segmentWindow is the number of segments that one response fetches at a time.
+	segmentWindow = 4
+	// maxInlineBytes is the size of the largest response that is built without a goroutine of its own.
+	maxInlineBytes = 256 << 10
+)
 
 // responseKey identifies reads that can share a fetch. It includes the number of holders so that a read that knows
 // of a new holder does not depend on a fetch that does not.
@@ -28,65 +32,107 @@ type responseTable struct {
 	entries map[responseKey]*response
 }
 
-// response is the bytes of one range, shared by its readers. Its results are immutable once done is closed.
+// response is the bytes of one range, shared by its readers. Its results are immutable once it is built.
 type response struct {
 	key    responseKey
 	file   *location
 	cancel context.CancelFunc
-	done   chan struct{}
 
-	// readerCount and isBuilt are guarded by the table's mutex.
+	// The table's mutex guards the next four fields. The first reader that has to wait creates done.
 	readerCount int
 	isBuilt     bool
+	isRemoved   bool
+	done        chan struct{}
 
-	err           error
-	segments      []*segment
-	spooled       *spoolFile
-	reservedBytes int64
-	hasFetched    atomic.Bool
+	err            error
+	segments       []*segment
+	inlineSegments [1]*segment
+	spooled        *spoolFile
+	reservedBytes  int64
+	hasFetched     atomic.Bool
 	// hasFailedWrite prevents recycling: a failed HTTP/2 write can return while the server still reads its bytes.
 	hasFailedWrite atomic.Bool
 }
 
-// joinResponse returns the shared response for a range, and starts it if necessary. The fetch runs until its last
-// reader leaves, whichever reader started it.
-func (g *Gateway) joinResponse(resolved resolution, sha256 [32]byte, content *Content) *response {
-	file, table := resolved.file, &g.responses
-	key := responseKey{sha256, content.offset, content.Length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed, content.origin}
-	table.mutex.Lock()
-	if shared := table.entries[key]; shared != nil {
-		shared.readerCount++
-		table.mutex.Unlock()
+// awaitResponse returns the built response for key, which the caller must release. The fetch runs until its last reader
+// leaves. The first reader of a small response builds it itself, and so cannot return while others wait for it.
+func (g *Gateway) awaitResponse(ctx context.Context, file *location, key responseKey) (*response, error) {
+	shared, buildContext, done := g.responses.joinEntry(file, key)
+	isCancelled := false
+	switch {
+	case buildContext == nil:
 		g.metrics.coalescedReads.Inc()
-		return shared
+	case key.length > maxInlineBytes:
+		g.startGoroutine(func() {
+			defer context.AfterFunc(g.ctx, shared.cancel)()
+			g.completeResponse(buildContext, shared)
+		})
+	default:
+		stop := context.AfterFunc(ctx, func() { g.releaseResponse(shared) })
+		g.completeResponse(buildContext, shared)
+		isCancelled = !stop()
 	}
-	ctx, cancel := context.WithCancel(g.ctx)
-	shared := &response{key: key, file: file, cancel: cancel, done: make(chan struct{}), readerCount: 1}
-	table.entries[key] = shared
-	table.mutex.Unlock()
+	if done != nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			g.releaseResponse(shared)
+			isCancelled = true
+		}
+	}
+	if isCancelled {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	if err := shared.err; err != nil {
+		g.releaseResponse(shared)
+		return nil, err
+	}
+	return shared, nil
+}
 
-	g.startGoroutine(func() {
-		shared.err = g.buildResponse(ctx, shared)
-		cancel()
-		table.mutex.Lock()
-		shared.isBuilt = true
-		isAbandoned := shared.readerCount == 0
-		// Later readers may share a finished response under the same conditions as the cache.
-		if shared.err != nil || g.cache == nil || !key.isConfirmed {
-			table.removeEntry(shared)
-		}
-		table.mutex.Unlock()
-		if isAbandoned {
-			g.freeResponse(shared)
-		}
-		close(shared.done)
-	})
-	return shared
+// joinEntry adds a reader to the response for key. buildContext is set if the response is new, and done if the reader
+// has to wait for another goroutine.
+func (t *responseTable) joinEntry(file *location, key responseKey) (shared *response, buildContext context.Context, done <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if shared = t.entries[key]; shared == nil {
+		shared = &response{key: key, file: file}
+		shared.segments = shared.inlineSegments[:0]
+		buildContext, shared.cancel = context.WithCancel(context.Background())
+		t.entries[key] = shared
+	}
+	shared.readerCount++
+	if shared.done == nil && !shared.isBuilt && (buildContext == nil || key.length > maxInlineBytes) {
+		shared.done = make(chan struct{})
+	}
+	return shared, buildContext, shared.done
+}
+
+// completeResponse builds a response and wakes its readers.
+func (g *Gateway) completeResponse(ctx context.Context, shared *response) {
+	shared.err = g.buildResponse(ctx, shared)
+	shared.cancel()
+	table := &g.responses
+	table.mutex.Lock()
+	shared.isBuilt = true
+	isAbandoned, done := shared.readerCount == 0, shared.done
+	// Later readers may share a finished response under the same conditions as the cache.
+	if shared.err != nil || g.cache == nil || !shared.key.isConfirmed {
+		table.removeEntry(shared)
+	}
+	table.mutex.Unlock()
+	if isAbandoned {
+		g.freeResponse(shared)
+	}
+	if done != nil {
+		close(done)
+	}
 }
 
 // removeEntry keeps a newer response with the same key. The caller holds the mutex.
 func (t *responseTable) removeEntry(shared *response) {
-	if t.entries[shared.key] == shared {
+	if !shared.isRemoved {
+		shared.isRemoved = true
 		delete(t.entries, shared.key)
 	}
 }
