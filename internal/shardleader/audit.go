@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -26,7 +27,11 @@ const (
 	distrustHeartbeats = 4
 	// claimSampleSize is the number of files that are read back before a peer's claim to a volume's files is recorded.
 	claimSampleSize = 4
+	// readProbeTimeout leaves a sleeping disk the time to spin up.
+	readProbeTimeout = 20 * time.Second
 )
+
+var errReadUnanswered = errors.New("the peer answers other calls, but not reads")
 
 // auditRecord is the state of a peer that recently failed an audit. Such a peer is audited at every sweep.
 type auditRecord struct {
@@ -104,12 +109,41 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 		return true
 	}
 	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}}
-	return m.startTask(ctx, kind, slot, func(ctx context.Context) error { return m.runCopyJob(ctx, job) }, func(err error) {
-		// A timeout is no result: audits wait behind reads, so a busy peer would fail them.
-		if err == nil && !job.copied.IsEmpty() || err != nil && job.hasPeerFailed && peer.IsOnline() {
+	return m.startTask(ctx, kind, slot, func(ctx context.Context) error {
+		if err := m.probeRead(ctx, key, files); err != nil {
+			return err
+		}
+		return m.runCopyJob(ctx, job)
+	}, func(err error) {
+		// A timeout of the job is no result: its reads wait behind clients' reads, so a busy peer would fail it.
+		hasPeerFailed := job.hasPeerFailed || errors.Is(err, errReadUnanswered)
+		if err == nil && !job.copied.IsEmpty() || err != nil && hasPeerFailed && peer.IsOnline() {
 			m.scoreAudit(peer, err == nil)
 		}
 	})
+}
+
+// probeRead asks a holder for one byte of a file. Such a small message overtakes all bulk data on a link, so a busy
+// uplink does not delay it. The result is errReadUnanswered only if the same route then answers another method, which
+// rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
+func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set) error {
+	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.Shard.GetVolume(key.volumeID).Live), 1, unlimitedBytes)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	route := l.Network.Route(key.peerID)
+	readContext, cancelRead := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancelRead()
+	request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: entries[0].FileId, Length: 1}
+	if _, _, err = wire.Read.CallWithPayload(readContext, route, request, nil); err == nil || readContext.Err() == nil {
+		return nil
+	}
+	locateContext, cancelLocate := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancelLocate()
+	if _, err = wire.Locate.Call(locateContext, route, &wire.LocateRequest{}); err == nil {
+		err = errReadUnanswered
+	}
+	return fmt.Errorf("read one byte from peer %016x: %w", key.peerID, err)
 }
 
 // scoreAudit updates a peer's score, and whether it is distrusted.

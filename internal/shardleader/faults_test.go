@@ -104,6 +104,35 @@ func TestPeerThatFailsAuditsStopsCountingAndGetsNoVolumes(t *testing.T) {
 	}
 }
 
+func TestOnlyPeerThatIgnoresReadsStopsCounting(t *testing.T) {
+	for name, test := range map[string]struct {
+		blockedMethods []uint16
+		isRepaired     bool
+	}{
+		"ignored reads": {[]uint16{wire.Read.ID}, true},
+		"busy uplink":   {nil, false},
+		"stalled route": {[]uint16{wire.Read.ID, wire.Locate.ID}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {
+				files := s.uploadFiles(40, volumeFileSize)
+				peerID := s.listDiskCopies(files[0])[0]
+				s.editPeers(func(peer *mockPeer) { peer.blockedMethods, peer.blocksCopies = test.blockedMethods, true }, peerID)
+				time.Sleep(10 * time.Minute)
+				if copiedBytes := s.getCopiedBytes(); !test.isRepaired && copiedBytes != 0 {
+					s.t.Fatalf("%d bytes were copied; expected no repair", copiedBytes)
+				}
+				for _, file := range files {
+					others := slices.DeleteFunc(s.listDiskCopies(file), func(holderID uint64) bool { return holderID == peerID })
+					if test.isRepaired && len(others) != 3 {
+						s.t.Fatalf("volume %x is on %v besides peer %d; expected 3 peers", file.volumeID, others, peerID)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestPeerIsTrustedAgainAfterPassingAudits(t *testing.T) {
 	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		s.uploadFiles(10, volumeFileSize)

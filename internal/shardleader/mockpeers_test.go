@@ -35,6 +35,9 @@ type mockPeer struct {
 	readCode                     link.Code
 	claims                       map[uint64]seqset.Set
 	refusesOrders, refusesWrites bool
+	// blockedMethods are never answered. blocksCopies does the same to batches whose first source is this peer.
+	blockedMethods []uint16
+	blocksCopies   bool
 }
 
 func (p *mockPeer) getPack(volumeID uint64) *mockPack {
@@ -158,8 +161,19 @@ func (f callerFunc) Call(ctx context.Context, request link.Request) (link.Respon
 	return f(ctx, request)
 }
 
+// blockIf waits until ctx ends if the peer satisfies isBlocking, and reports whether it did.
+func (n *mockNetwork) blockIf(ctx context.Context, peerID uint64, isBlocking func(*mockPeer) bool) (hasBlocked bool) {
+	if n.withLock(func() { hasBlocked = isBlocking(n.peers[peerID-1]) }); hasBlocked {
+		<-ctx.Done()
+	}
+	return hasBlocked
+}
+
 func (n *mockNetwork) Route(peerID uint64) link.Caller {
 	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if n.blockIf(ctx, peerID, func(peer *mockPeer) bool { return slices.Contains(peer.blockedMethods, request.Method) }) {
+			return link.Response{}, ctx.Err()
+		}
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		peer := n.peers[peerID-1]
@@ -172,6 +186,8 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 
 func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
+	wire.Locate.Handle(mux, func(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) { return nil, nil })
+	wire.Read.Handle(mux, func(context.Context, *wire.ReadRequest) (*wire.ReadResponse, error) { return nil, nil })
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 		response := &wire.InventoryResponse{}
 		for volumeID := range peer.claims {
@@ -224,6 +240,9 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 }
 
 func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+	if n.blockIf(ctx, request.SourcePeerIds[0], func(peer *mockPeer) bool { return peer.blocksCopies }) {
+		return nil, ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

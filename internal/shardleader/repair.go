@@ -39,15 +39,21 @@ func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
 	return owed
 }
 
-// listSources returns the online holders that have some of the files, in random order.
+// listSources returns the online holders that have some of the files, in random order. Distrusted ones come last,
+// because a source that never answers blocks the sources after it.
 func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) (peerIDs []uint64) {
+	var distrustedIDs []uint64
 	for _, index := range rand.Perm(len(volume.Holders)) {
 		holder := &volume.Holders[index]
-		if holder.PeerID != destinationID && m.peers[holder.PeerID].IsOnline() && !volume.ListCopies(holder).Intersect(files).IsEmpty() {
+		switch peer := m.peers[holder.PeerID]; {
+		case holder.PeerID == destinationID || !peer.IsOnline() || volume.ListCopies(holder).Intersect(files).IsEmpty():
+		case peer.Distrusted:
+			distrustedIDs = append(distrustedIDs, holder.PeerID)
+		default:
 			peerIDs = append(peerIDs, holder.PeerID)
 		}
 	}
-	return peerIDs
+	return append(peerIDs, distrustedIDs...)
 }
 
 // startCompletion delivers the initial copies that have been owed for longer than a gateway needs.
