@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
@@ -232,39 +233,29 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 	return false
 }
 
-// workerPool runs each task at once, on up to limit reused goroutines. One goroutine submits.
+// workerPool runs each task at once, up to limit at a time. One goroutine submits.
 type workerPool[Task any] struct {
-	tasks        chan Task
 	runTask      func(Task)
-	count, limit int
-	group        sync.WaitGroup
+	limit        int64
+	runningCount atomic.Int64
+	goroutines   goroutine.Pool
 }
 
 func newWorkerPool[Task any](limit int, runTask func(Task)) *workerPool[Task] {
-	return &workerPool[Task]{tasks: make(chan Task), runTask: runTask, limit: limit}
+	return &workerPool[Task]{runTask: runTask, limit: int64(limit)}
 }
 
 // submitTask returns false when limit tasks are running.
 func (p *workerPool[Task]) submitTask(task Task) bool {
-	select {
-	case p.tasks <- task:
-		return true
-	default:
-	}
-	if p.count == p.limit {
+	if p.runningCount.Load() == p.limit {
 		return false
 	}
-	p.count++
-	p.group.Go(func() {
+	p.runningCount.Add(1)
+	p.goroutines.Go(func() {
 		p.runTask(task)
-		for next := range p.tasks {
-			p.runTask(next)
-		}
+		p.runningCount.Add(-1)
 	})
 	return true
 }
 
-func (p *workerPool[Task]) close() {
-	close(p.tasks)
-	p.group.Wait()
-}
+func (p *workerPool[Task]) close() { p.goroutines.Close() }

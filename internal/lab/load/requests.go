@@ -93,13 +93,13 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 		violation string
 	)
 	r := request{method: http.MethodGet, path: "/v1/files/" + hex.EncodeToString(f.hash[:])}
-	r.handleResponse = func(response *http.Response) (err error) {
-		if status = response.StatusCode; status != http.StatusOK {
+	r.handleResponse = func(response *response) (err error) {
+		if status = response.statusCode; status != http.StatusOK {
 			errorBody, err = readSmallBody(response)
 			return err
 		}
-		result.cacheHit = response.Header.Get("X-Cache") == "hit"
-		return g.content.verifyContent(response.Body, f)
+		result.cacheHit = response.isCacheHit
+		return g.content.verifyContent(response.body, f)
 	}
 	retried, err := g.sendWithRetry(&r, deadline, func(pool *gatewayPool, err error) bool {
 		// A gateway that dies cannot finish its responses; one that still serves has no reason to cut a body short.
@@ -139,8 +139,8 @@ func isHealthy(pool *gatewayPool, deadline time.Time) bool {
 
 // newHealthRequest returns a request for /healthz that sets isOK when the status is 200.
 func newHealthRequest(isOK *bool) *request {
-	return &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *http.Response) error {
-		*isOK = response.StatusCode == http.StatusOK
+	return &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *response) error {
+		*isOK = response.statusCode == http.StatusOK
 		_, err := readSmallBody(response)
 		return err
 	}}
@@ -156,8 +156,8 @@ func (g *Generator) uploadFile(f file) outcome {
 	retried, err := g.sendWithRetry(&request{
 		method: http.MethodPut, path: "/v1/files", bodySize: f.size,
 		writeBody: func(writer io.Writer) error { return g.content.writeContent(writer, f) },
-		handleResponse: func(response *http.Response) (err error) {
-			status = response.StatusCode
+		handleResponse: func(response *response) (err error) {
+			status = response.statusCode
 			body, err = readSmallBody(response)
 			return err
 		},
@@ -194,8 +194,8 @@ func (g *Generator) FetchJSON(path string, value any) error {
 		status int
 		body   []byte
 	)
-	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *http.Response) (err error) {
-		status = response.StatusCode
+	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *response) (err error) {
+		status = response.statusCode
 		body, err = readSmallBody(response)
 		return err
 	}}, time.Now().Add(queryTimeout), nil)

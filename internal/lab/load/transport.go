@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -40,9 +39,24 @@ type gatewayPool struct {
 
 type connection struct {
 	net.Conn
+	socket        socket
 	reader        *bufio.Reader
+	response      response
 	requestBuffer []byte
 	idleSince     time.Time
+}
+
+// socket reads responses. sendBeforeRead may delay a request until the next Read, which then reports its failure.
+type socket interface {
+	io.Reader
+	sendBeforeRead(request []byte) error
+}
+
+type plainSocket struct{ net.Conn }
+
+func (s plainSocket) sendBeforeRead(request []byte) error {
+	_, err := s.Write(request)
+	return err
 }
 
 // request is one HTTP exchange. handleResponse returns nil only after it has consumed the body.
@@ -50,7 +64,7 @@ type request struct {
 	method, path   string
 	bodySize       int64
 	writeBody      func(io.Writer) error
-	handleResponse func(*http.Response) error
+	handleResponse func(*response) error
 }
 
 func newGatewayPool(baseURL, token string) (*gatewayPool, error) {
@@ -94,11 +108,12 @@ func (p *gatewayPool) dialConnection(deadline time.Time) (*connection, error) {
 	if p.useTLS {
 		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
 	}
-	socket, err := dial(context.Background(), "tcp", p.address)
+	conn, err := dial(context.Background(), "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 32<<10)}, nil
+	socket := newSocket(conn)
+	return &connection{Conn: conn, socket: socket, reader: bufio.NewReaderSize(socket, 32<<10)}, nil
 }
 
 func (p *gatewayPool) closeIdleConnections() {
@@ -146,27 +161,27 @@ func (p *gatewayPool) runExchange(conn *connection, r *request, deadline time.Ti
 		text = append(strconv.AppendInt(append(text, "Content-Length: "...), r.bodySize, 10), "\r\n"...)
 	}
 	conn.requestBuffer = append(text, "\r\n"...)
-	if _, err := conn.Write(conn.requestBuffer); err != nil {
-		return false, err
-	}
 	var writeErr error
-	if r.writeBody != nil {
+	if r.writeBody == nil && conn.reader.Buffered() == 0 {
+		err = conn.socket.sendBeforeRead(conn.requestBuffer)
+	} else if _, err = conn.Write(conn.requestBuffer); err == nil && r.writeBody != nil {
 		// A gateway may refuse an upload before it has read the body, so a response can follow a write error.
 		writeErr = r.writeBody(conn.Conn)
 	}
-	response, err := http.ReadResponse(conn.reader, nil) //nolint:bodyclose // The connection owns the body.
-	if err != nil {
-		return false, err
+	if err == nil {
+		err = conn.response.readHead(conn.reader)
 	}
-	err = r.handleResponse(response)
-	return err == nil && writeErr == nil && !response.Close, err
+	if err == nil {
+		err = r.handleResponse(&conn.response)
+	}
+	return err == nil && writeErr == nil && !conn.response.shouldClose, err
 }
 
 // readSmallBody reads a body that is not file content.
-func readSmallBody(response *http.Response) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxJSONBytes+1))
+func readSmallBody(response *response) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(response.body, maxJSONBytes+1))
 	if err == nil && len(body) > maxJSONBytes {
-		return nil, fmt.Errorf("body of status %d exceeds %d bytes", response.StatusCode, maxJSONBytes)
+		return nil, fmt.Errorf("body of status %d exceeds %d bytes", response.statusCode, maxJSONBytes)
 	}
 	return body, err
 }
