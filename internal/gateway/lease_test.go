@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"sync"
@@ -69,11 +70,17 @@ func TestDeleteDuringLookupHidesFileFromLaterReads(t *testing.T) {
 }
 
 func TestReadAfterUploadIgnoresOlderLookup(t *testing.T) {
-	// With a lease, the earlier read is in a batch, and its own lookup afterwards finds the file.
-	for name, earlierResult := range map[string]error{"lease": nil, "no_lease": ErrNotFound} {
+	// With a lease, the earlier read is in a batch, and its own lookup afterwards finds the file. When batches fail,
+	// both reads share a lookup despite the lease.
+	for name, earlierResult := range map[string]error{"lease": nil, "failed_batch": ErrNotFound, "no_lease": ErrNotFound} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				c.isWatchStopped.Store(name == "no_lease")
+				if name == "failed_batch" {
+					wire.LookupBatch.Handle(c.leader.mux, func(context.Context, *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
+						return nil, errors.New("injected failure")
+					})
+				}
 				time.Sleep(2 * mockLease)
 				c.lookupDelay.Store(int64(20 * time.Millisecond))
 				var earlier sync.WaitGroup

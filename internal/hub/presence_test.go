@@ -177,16 +177,20 @@ func TestGatewayFaultIsNoDeparture(t *testing.T) {
 			case "isolation":
 				path.Pause()
 			}
-			unknownCount := 0
-			waitUntil(t, "the peer has been unknown for 200 samples", func() bool {
+			// The observation outlasts the closing of silent sessions and the shortest settling time.
+			const observationTime = (wire.SilenceIntervals + 2) * shortHeartbeat
+			unknownCount, unknownSince := 0, time.Time{}
+			waitUntil(t, "the peer has been unknown for 200 samples and "+observationTime.String(), func() bool {
 				switch state, _ := c.view.GetPeer(p.id); state {
 				case presence.Offline:
 					t.Fatal("the peer is offline")
 				case presence.Unknown:
-					unknownCount++
+					if unknownCount++; unknownCount == 1 {
+						unknownSince = time.Now()
+					}
 				case presence.Online:
 				}
-				return unknownCount == 200
+				return unknownCount >= 200 && time.Since(unknownSince) > observationTime
 			})
 		})
 	}
