@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -54,6 +55,7 @@ type Gateway struct {
 	scheduler *scheduler
 	locator   *locator
 	responses responseTable
+	readQueue *admission.Queue
 
 	responseMemory, uploadMemory            budget
 	backgroundUploads                       cancelQueue
@@ -95,6 +97,9 @@ func New(config Config) (*Gateway, error) {
 	if g.spool, err = openSpool(config.SpoolDirectory, cmp.Or(config.SpoolBytes, max(defaultSpoolBytes, 2*g.maxFileBytes))); err != nil {
 		return nil, err
 	}
+	if g.readQueue, err = newReadQueue(); err != nil {
+		return nil, err
+	}
 	g.cache = newCache(config.CacheBytes)
 	if g.metrics, err = newMetrics(g, config.Metrics); err != nil {
 		g.cache.close()
@@ -116,6 +121,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) Close() {
 	g.cancel()
 	g.goroutines.Close()
+	g.readQueue.Close()
 	g.cache.close()
 }
 

@@ -167,6 +167,10 @@ func (g *Gateway) freeResponse(shared *response) {
 
 // buildResponse collects the response's segments in memory or in a spool file, and checks a whole file's hash.
 func (g *Gateway) buildResponse(ctx context.Context, shared *response) (err error) {
+	if err := g.admitResponse(ctx, shared); err != nil {
+		return err
+	}
+	defer g.readQueue.Release(computeCost(shared.key.length))
 	key, file := shared.key, shared.file
 	chunks := coverBytes(key.offset, key.length)
 	if size := chunks.getPlainLength(file.size); key.length <= maxBufferedBytes && g.responseMemory.tryAcquire(size) {
