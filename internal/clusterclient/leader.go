@@ -32,6 +32,14 @@ type group struct {
 // CodeNotLeader is final.
 func (c *Client) GetLeader(groupID uint32) link.Caller { return c.getGroup(groupID) }
 
+// GetLeaderAddress returns the address of a group's presumed leader, or "" while no member has answered.
+func (c *Client) GetLeaderAddress(groupID uint32) string {
+	if leader := c.getGroup(groupID).leader.Load(); leader != nil {
+		return leader.address
+	}
+	return ""
+}
+
 // ListReplicas returns a caller for each of a group's voters, the presumed leader first.
 func (c *Client) ListReplicas(groupID uint32) []link.Caller {
 	g := c.getGroup(groupID)

@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,9 @@ type Config struct {
 	Cluster        *identity.ClusterFile
 	// TrustDisk lets the replicas vote without the other members' confirmation that the disk is current.
 	TrustDisk bool
-	Logger    *slog.Logger
+	// IndexedFiles bounds the files that the coordinator keeps in memory for lookups. Zero reads each from disk.
+	IndexedFiles int64
+	Logger       *slog.Logger
 }
 
 type coordinator struct {
@@ -53,6 +56,8 @@ type coordinator struct {
 	changedPeers *changeset.Set[uint64, struct{}]
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
+	// indexBudget is the number of files that the indexes may still add.
+	indexBudget atomic.Int64
 
 	mutex sync.RWMutex
 	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.
@@ -60,6 +65,8 @@ type coordinator struct {
 	rosterChanged chan struct{}
 	// leaders holds the shards that this coordinator serves as leader, by shard index.
 	leaders map[uint32]*shardleader.Leader
+	// indexes holds the file indexes of the shards that this coordinator leads. It is replaced, never modified.
+	indexes map[uint32]*catalog.FileIndex
 }
 
 // Run serves until ctx ends or storage fails.
@@ -69,6 +76,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
+	}
+	if config.IndexedFiles < 0 {
+		return fmt.Errorf("indexed-files is %d; expected 0 or more", config.IndexedFiles)
 	}
 	defer ballast.Reserve()()
 	unlock, err := fsutil.LockDirectory(config.DataDirectory)
@@ -83,6 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		changedPeers: changeset.New[uint64, struct{}](), rosterChanged: make(chan struct{}),
 		leaders: map[uint32]*shardleader.Leader{},
 	}
+	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()
 	c.view = presence.NewView(c.pool, func(peerID uint64) { c.changedPeers.Put(peerID, struct{}{}) })
 	defer c.view.Close()

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -110,6 +111,11 @@ func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, r
 // lead serves a group while this replica leads it, and starts again whenever the roster is replaced.
 func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	<-c.opened
+	if group.ID() != wire.RootGroup {
+		var indexer sync.WaitGroup
+		defer indexer.Wait()
+		indexer.Go(func() { c.maintainIndex(ctx, group) })
+	}
 	for ctx.Err() == nil {
 		c.mutex.RLock()
 		current, changed := c.roster, c.rosterChanged

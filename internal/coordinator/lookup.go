@@ -2,19 +2,33 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// DefaultIndexedFiles is the default of Config.IndexedFiles. It covers a coordinator's share of 200 million files,
+	// with two of six coordinators down.
+	DefaultIndexedFiles = 50_000_000
+	indexSweepInterval  = time.Second
+	// typicalHolderCount sizes buffers.
+	typicalHolderCount = 12
 )
 
 // lookUpFile answers from the local replica when it has the file, and otherwise from the catalog's current state.
 func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
-	group := c.host.GetGroup(wire.GetShardGroup(request.Shard))
-	if group == nil || group.ID() == wire.RootGroup {
+	group := c.getShardGroup(request.Shard)
+	if group == nil {
 		return nil, c.makeRedirect(request.Shard)
 	}
 	if !request.Linearizable {
@@ -28,29 +42,19 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	return c.readLocation(group, request.FileId)
 }
 
-func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
-	if len(request.FileIds) > wire.MaxLookupBatchSize {
-		return nil, link.Errorf(link.CodeInvalid, "the batch has %d files; the limit is %d", len(request.FileIds), wire.MaxLookupBatchSize)
+// getShardGroup returns this coordinator's replica of a shard, or nil.
+func (c *coordinator) getShardGroup(shard uint32) *consensus.Group {
+	if groupID := wire.GetShardGroup(shard); groupID != wire.RootGroup {
+		return c.host.GetGroup(groupID)
 	}
-	group := c.host.GetGroup(wire.GetShardGroup(request.Shard))
-	if group == nil || group.ID() == wire.RootGroup {
-		return nil, c.makeRedirect(request.Shard)
-	}
-	response := &wire.LookupBatchResponse{Files: make([]*wire.LookupResponse, len(request.FileIds))}
-	for index, fileID := range request.FileIds {
-		var err error
-		if response.Files[index], err = c.readLocation(group, fileID); err != nil {
-			return nil, err
-		}
-	}
-	return response, nil
+	return nil
 }
 
 func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire.LookupResponse, error) {
 	shard := group.StateMachine().(*catalog.Shard)
-	current := c.getRoster()
 	// The count is read first, so that the record is at least as new.
 	response := &wire.LookupResponse{DeleteCount: shard.GetMeta().GetDeleteCount()}
+	current := c.getRoster()
 	return response, group.View(func(reader pebble.Reader) error {
 		file, err := catalog.ReadFile(reader, fileID)
 		if err != nil || file.State != catalogpb.FileRecord_STATE_COMMITTED {
@@ -61,19 +65,92 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 			// The commit is not published yet, so no client has been told of it.
 			return nil
 		}
+		found := describeFile(catalog.LiveFile{Volume: volume, Generation: file.Generation}, current, nil)
 		response.Found, response.VolumeId, response.ReferenceVersion = true, volume.ID, file.ReferenceVersion
 		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
-		response.PeerIds = make([]uint64, 0, len(volume.Holders))
-		for index := range volume.Holders {
-			if holder := &volume.Holders[index]; holder.HasFile(file.Generation) && !volume.Pending.Contains(file.Generation) {
-				if current != nil && current.IsStable(holder.PeerID) {
-					response.StableHolders |= 1 << len(response.PeerIds)
-				}
-				response.PeerIds = append(response.PeerIds, holder.PeerID)
-			} else {
-				response.OtherPeerIds = append(response.OtherPeerIds, holder.PeerID)
-			}
-		}
+		response.PeerIds, response.OtherPeerIds = found.Holders[:found.RecordedCount], found.Holders[found.RecordedCount:]
+		response.StableHolders = found.StableHolders
 		return nil
 	})
+}
+
+// lookUpBatch answers from the local replicas. It does not find the files of other shards.
+func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
+	fileCount, err := request.CountFiles()
+	if err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	}
+	c.mutex.RLock()
+	current, indexes := c.roster, c.indexes
+	c.mutex.RUnlock()
+	response := wire.NewLookupBatchResponse(fileCount, typicalHolderCount)
+	var holders [typicalHolderCount]uint64
+	for index := range fileCount {
+		id := request.GetFileID(index)
+		file, err := c.findFile(indexes, wire.GetFileShard(*id, request.ShardCount), id)
+		if err != nil {
+			return nil, err
+		}
+		found := describeFile(file, current, holders[:0])
+		response.AddLocation(&found)
+	}
+	return response, nil
+}
+
+func (c *coordinator) findFile(indexes map[uint32]*catalog.FileIndex, shard uint32, id *crypt.FileID) (catalog.LiveFile, error) {
+	if index := indexes[shard]; index != nil {
+		return index.Find(id)
+	}
+	if group := c.getShardGroup(shard); group != nil {
+		return group.StateMachine().(*catalog.Shard).FindFile(group, id)
+	}
+	return catalog.LiveFile{}, nil
+}
+
+// describeFile returns a file's location, whose holders it appends to the empty slice buffer. current may be nil.
+func describeFile(file catalog.LiveFile, current *loadedRoster, buffer []uint64) wire.Location {
+	volume := file.Volume
+	if volume == nil {
+		return wire.Location{}
+	}
+	found := wire.Location{VolumeID: volume.ID, Generation: file.Generation, SealedSize: file.SealedSize, DeleteCount: file.DeleteCount}
+	isPending := volume.Pending.Contains(file.Generation)
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		buffer = append(buffer, holder.PeerID)
+		if holder.HasFile(file.Generation) && !isPending {
+			buffer[index], buffer[found.RecordedCount] = buffer[found.RecordedCount], holder.PeerID
+			if current != nil && current.IsStable(holder.PeerID) {
+				found.StableHolders |= 1 << found.RecordedCount
+			}
+			found.RecordedCount++
+		}
+	}
+	found.Holders = buffer
+	return found
+}
+
+// maintainIndex keeps a shard's files in memory until ctx ends. Gateways ask the leader first, so only it has an index.
+func (c *coordinator) maintainIndex(ctx context.Context, group *consensus.Group) {
+	shard, start := wire.GetGroupShard(group.ID()), time.Now()
+	index := catalog.NewFileIndex(group.StateMachine().(*catalog.Shard), group, &c.indexBudget)
+	c.setIndex(shard, index)
+	defer index.Close()
+	defer c.setIndex(shard, nil)
+	err := index.Fill(ctx)
+	c.config.Logger.Info("indexed files", "shard", shard, "files", index.CountFiles(), "duration", time.Since(start).Round(time.Millisecond))
+	for err == nil && syncutil.Sleep(ctx, indexSweepInterval) {
+		err = index.RemoveDeleted()
+	}
+	if err != nil && ctx.Err() == nil {
+		c.config.Logger.Error("the file index failed; lookups read the database", "shard", shard, "error", err)
+	}
+}
+
+func (c *coordinator) setIndex(shard uint32, index *catalog.FileIndex) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	indexes := map[uint32]*catalog.FileIndex{}
+	maps.Copy(indexes, c.indexes)
+	indexes[shard], c.indexes = index, indexes
 }

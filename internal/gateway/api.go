@@ -58,6 +58,8 @@ type Cluster interface {
 	GetDirectory() *wire.Directory
 	WaitForDirectory(ctx context.Context) (*wire.Directory, error)
 	GetLeader(groupID uint32) link.Caller
+	GetLeaderAddress(groupID uint32) string
+	// ListReplicas returns comparable values.
 	ListReplicas(groupID uint32) []link.Caller
 }
 

@@ -63,6 +63,8 @@ type Gateway struct {
 
 	shards     atomic.Pointer[[]*shard]
 	shardsOnce sync.Once
+	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
+	lookupBatchers sync.Map
 
 	ctx        context.Context
 	cancel     context.CancelFunc

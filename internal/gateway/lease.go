@@ -28,7 +28,6 @@ type shard struct {
 	gateway *Gateway
 	index   uint32
 	reports *reportQueue
-	batcher lookupBatcher
 
 	leaseExpiry atomic.Pointer[time.Time]
 	// cacheVersion increases when the shard's cached locations are all dropped.
@@ -64,8 +63,10 @@ func (s *shard) getLeader() link.Caller {
 }
 
 // hasLease reports whether this gateway has applied every delete that the shard has acknowledged so far.
-func (s *shard) hasLease() bool {
-	expiry, now := s.leaseExpiry.Load(), time.Now()
+func (s *shard) hasLease() bool { return s.hasLeaseAt(time.Now()) }
+
+func (s *shard) hasLeaseAt(now time.Time) bool {
+	expiry := s.leaseExpiry.Load()
 	// The monotonic clock runs while the process is stopped, but only the wall clock runs while the machine is suspended.
 	return expiry != nil && now.Before(*expiry) && now.UnixNano() < expiry.UnixNano()
 }
@@ -167,6 +168,10 @@ func (s *shard) isDeleted(file *location) bool {
 func (s *shard) clearTombstone(id crypt.FileID, deleteCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.clearTombstoneLocked(id, deleteCount)
+}
+
+func (s *shard) clearTombstoneLocked(id crypt.FileID, deleteCount uint64) {
 	if s.getTombstone(id).deleteCount <= deleteCount {
 		delete(s.tombstones, id)
 		delete(s.olderTombstones, id)
@@ -195,6 +200,21 @@ func (s *shard) isCurrent(file *location) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.reflectsDeletes(file)
+}
+
+// recordIfCurrent keeps a catalog answer that isCurrent, and reports whether it is. now is a time after its arrival.
+func (s *shard) recordIfCurrent(file *location, now time.Time) bool {
+	if !s.hasLeaseAt(now) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.reflectsDeletes(file) {
+		return false
+	}
+	s.clearTombstoneLocked(file.id, file.deleteCount)
+	s.gateway.cache.putLocation(file)
+	return true
 }
 
 // cacheLocation stores a location unless a delete may have overtaken it.

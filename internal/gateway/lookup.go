@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -288,22 +287,22 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
 	if answer.err != nil {
 		return nil, answer.err
 	}
-	return q.shard.parseLocation(q.id, answer.response, q.cacheVersion)
+	found := answer.response.GetLocation()
+	return q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())
 }
 
-// parseLocation takes the shard's cacheVersion from before the request.
-func (s *shard) parseLocation(id crypt.FileID, response *wire.LookupResponse, cacheVersion uint64) (*location, error) {
-	if !response.Found {
+// newLocation takes the shard's cacheVersion from before the request. It retains found.Holders.
+func (s *shard) newLocation(id crypt.FileID, found *wire.Location, cacheVersion uint64, now time.Time) (*location, error) {
+	if !found.IsFound() {
 		return nil, ErrNotFound
 	}
-	size, err := crypt.ComputePlainSize(response.File.GetSealedSize())
+	size, err := crypt.ComputePlainSize(found.SealedSize)
 	if err != nil {
 		return nil, err
 	}
-	holders := slices.Concat(response.PeerIds, response.OtherPeerIds)
 	return &location{
-		id: id, shard: s, size: size, volumeID: response.VolumeId, generation: response.File.GetGeneration(),
-		holders: holders, recordedCount: len(response.PeerIds), stableHolders: response.StableHolders,
-		isFromCatalog: true, deleteCount: response.DeleteCount, cacheVersion: cacheVersion, createdAt: time.Now(),
+		id: id, shard: s, size: size, volumeID: found.VolumeID, generation: found.Generation,
+		holders: found.Holders, recordedCount: found.RecordedCount, stableHolders: found.StableHolders,
+		isFromCatalog: true, deleteCount: found.DeleteCount, cacheVersion: cacheVersion, createdAt: now,
 	}, nil
 }

@@ -6,124 +6,142 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/batch"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// maxBatchDelay is the longest that a batch waits for the answer to the one before it.
-const maxBatchDelay = 2 * time.Millisecond
-
-// lookupBatcher merges the lookups that arrive while a call is in progress. It handles only the common case, a file
-// that exists while the shard's lease is valid; lookUpFile handles the rest.
+// lookupBatcher merges the lookups for all shards that one coordinator is presumed to lead. It handles only the common
+// case, a file that exists while its shard's lease is valid; lookUpFile handles the rest.
 type lookupBatcher struct {
-	mutex sync.Mutex
-	// open accepts more files. It is not sent yet, so its answer is newer than each read that joins it.
-	open *lookupBatch
-	// latestDone belongs to the newest batch.
-	latestDone chan struct{}
-}
-
-type lookupBatch struct {
-	ids []crypt.FileID
-	// files is set before done is closed. It is nil after a failure, and has nil for a file without a current location.
-	files []*location
-	done  chan struct{}
-	once  sync.Once
+	batch.Batcher[crypt.FileID, *location]
+	gateway *Gateway
+	// roundTrips includes this gateway's own queues, so that a gateway that is short of CPU does not hedge every call.
+	roundTrips tailEstimator
 }
 
 // lookUpInBatch returns a location that is current, or nil.
 func (s *shard) lookUpInBatch(ctx context.Context, id crypt.FileID) *location {
-	batch, index := s.joinBatch(id)
-	select {
-	case <-batch.done:
-		if batch.files != nil {
-			return batch.files[index]
-		}
-	case <-ctx.Done():
-	}
-	return nil
-}
-
-func (s *shard) joinBatch(id crypt.FileID) (batch *lookupBatch, index int) {
-	batcher := &s.batcher
-	batcher.mutex.Lock()
-	defer batcher.mutex.Unlock()
-	if batch = batcher.open; batch == nil || len(batch.ids) == wire.MaxLookupBatchSize {
-		created, previousDone := &lookupBatch{ids: make([]crypt.FileID, 0, 4), done: make(chan struct{})}, batcher.latestDone
-		s.gateway.startGoroutine(func() { s.runBatch(created, previousDone) })
-		batch, batcher.open, batcher.latestDone = created, created, created.done
-	}
-	if index = slices.Index(batch.ids, id); index < 0 {
-		index, batch.ids = len(batch.ids), append(batch.ids, id)
-	}
-	return batch, index
-}
-
-// runBatch asks the leader, and after lookupHedgeDelay the other replicas too. The first answer counts.
-func (s *shard) runBatch(batch *lookupBatch, previousDone chan struct{}) {
 	g := s.gateway
-	waitForChannel(previousDone, maxBatchDelay)
-	s.batcher.mutex.Lock()
-	if s.batcher.open == batch {
-		s.batcher.open = nil
-	}
-	s.batcher.mutex.Unlock()
-
-	request := &wire.LookupBatchRequest{Shard: s.index, FileIds: make([][]byte, len(batch.ids))}
-	for index := range batch.ids {
-		request.FileIds[index] = batch.ids[index][:]
-	}
-	cacheVersion := s.cacheVersion.Load()
-	ctx, cancel := context.WithTimeout(g.ctx, confirmationTimeout)
-	defer cancel()
-	askReplica := func(caller link.Caller) {
-		if answer, err := wire.LookupBatch.Call(ctx, caller, request); err == nil && len(answer.Files) == len(batch.ids) {
-			batch.once.Do(func() {
-				batch.files = s.acceptBatchAnswer(batch.ids, answer, cacheVersion)
-				close(batch.done)
-			})
-			cancel()
-		}
-	}
-	hedgeTimer := time.AfterFunc(lookupHedgeDelay, func() {
-		replicas := g.cluster.ListReplicas(wire.GetShardGroup(s.index))
-		for _, replica := range replicas[min(1, len(replicas)):] {
-			g.metrics.lookupHedges.Inc()
-			g.startGoroutine(func() { askReplica(replica) })
-		}
-	})
-	defer hedgeTimer.Stop()
-	askReplica(s.getLeader())
-	batch.once.Do(func() { close(batch.done) })
+	file, _ := g.getLookupBatcher(g.cluster.GetLeaderAddress(wire.GetShardGroup(s.index))).Load(ctx, id)
+	return file
 }
 
-func (s *shard) acceptBatchAnswer(ids []crypt.FileID, answer *wire.LookupBatchResponse, cacheVersion uint64) []*location {
-	files := make([]*location, len(ids))
-	for index, response := range answer.Files {
-		if file, err := s.parseLocation(ids[index], response, cacheVersion); err == nil && s.isCurrent(file) {
-			s.gateway.metrics.lookups.Inc()
-			s.recordLocation(file)
-			files[index] = file
+func (g *Gateway) getLookupBatcher(address string) *lookupBatcher {
+	found, ok := g.lookupBatchers.Load(address)
+	if !ok {
+		b := &lookupBatcher{gateway: g}
+		b.Call, b.Go, b.MaxSize, b.MaxDelay = b.lookUpFiles, g.startGoroutine, wire.MaxLookupBatchSize, lookupHedgeDelay
+		found, _ = g.lookupBatchers.LoadOrStore(address, b)
+	}
+	return found.(*lookupBatcher)
+}
+
+// lookUpFiles asks the leader, and if that is late the other replicas too. It returns nil for each file without a
+// current location.
+func (b *lookupBatcher) lookUpFiles(ids []crypt.FileID) []*location {
+	query := batchQuery{shards: *b.gateway.shards.Load(), ids: ids}
+	// A version that a later increase outdates only makes its answer unusable, so hedges share these.
+	query.cacheVersions = make([]uint64, len(ids))
+	for index, id := range ids {
+		query.cacheVersions[index] = query.getShard(id).cacheVersion.Load()
+	}
+	ctx, cancel := context.WithCancel(b.gateway.ctx)
+	defer cancel()
+	hedged, sentAt := make(chan []*location, 1), time.Now()
+	timer := time.AfterFunc(min(max(2*b.roundTrips.getLatency(), lookupHedgeDelay), confirmationTimeout/2), func() {
+		hedged <- query.askFollowers(ctx, sentAt.Add(confirmationTimeout))
+		cancel()
+	})
+	files := query.askReplica(ctx, query.getShard(ids[0]).getLeader())
+	if files != nil {
+		b.roundTrips.addSample(time.Since(sentAt))
+	}
+	if !timer.Stop() {
+		cancel()
+		if merged := <-hedged; files == nil {
+			return merged
 		}
 	}
 	return files
 }
 
-// waitForChannel returns when done is closed or nil, or after timeout.
-func waitForChannel(done <-chan struct{}, timeout time.Duration) {
-	if done == nil {
-		return
+// batchQuery is a batch's files, with their shards' cache versions from before the first request.
+type batchQuery struct {
+	shards        []*shard
+	ids           []crypt.FileID
+	cacheVersions []uint64
+}
+
+func (q *batchQuery) getShard(id crypt.FileID) *shard {
+	return q.shards[wire.GetFileShard(id, uint32(len(q.shards)))]
+}
+
+// askReplica returns nil if the call fails.
+func (q *batchQuery) askReplica(ctx context.Context, replica link.Caller) []*location {
+	answer, err := wire.LookupBatch.Call(ctx, replica, wire.NewLookupBatchRequest(q.ids, uint32(len(q.shards))))
+	if err != nil {
+		return nil
 	}
-	select {
-	case <-done:
-		return
-	default:
+	files, now, foundCount := make([]*location, len(q.ids)), time.Now(), 0
+	for index, found := range answer.ListLocations(len(q.ids)) {
+		s := q.getShard(q.ids[index])
+		if s.gateway.cache != nil {
+			// A cached location must not retain the whole answer.
+			found.Holders = slices.Clone(found.Holders)
+		}
+		if file, err := s.newLocation(q.ids[index], &found, q.cacheVersions[index], now); err == nil && s.recordIfCurrent(file, now) {
+			files[index] = file
+			foundCount++
+		}
 	}
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case <-done:
-	case <-timer.C:
+	q.shards[0].gateway.metrics.lookups.Add(float64(foundCount))
+	return files
+}
+
+// askFollowers asks the other replicas of the batch's shards, and merges their answers. It returns once a replica of
+// each shard has answered, or when ctx ends or the deadline passes.
+func (q *batchQuery) askFollowers(ctx context.Context, deadline time.Time) []*location {
+	g := q.shards[0].gateway
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	unanswered, shardsByReplica := map[*shard]bool{}, map[link.Caller][]*shard{}
+	for _, id := range q.ids {
+		if s := q.getShard(id); !unanswered[s] {
+			unanswered[s] = true
+			replicas := g.cluster.ListReplicas(wire.GetShardGroup(s.index))
+			for _, replica := range replicas[min(1, len(replicas)):] {
+				shardsByReplica[replica] = append(shardsByReplica[replica], s)
+			}
+		}
 	}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	merged := make([]*location, len(q.ids))
+	for replica, shards := range shardsByReplica {
+		g.metrics.lookupHedges.Inc()
+		calls.Go(func() {
+			files := q.askReplica(ctx, replica)
+			if files == nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, file := range files {
+				if file != nil {
+					merged[index] = file
+				}
+			}
+			for _, s := range shards {
+				delete(unanswered, s)
+			}
+			if len(unanswered) == 0 {
+				cancel()
+			}
+		})
+	}
+	<-ctx.Done()
+	calls.Wait()
+	return merged
 }

@@ -221,14 +221,16 @@ func newMockCluster(peerCount int) *mockCluster {
 	for mux, isFollower := range map[*link.Mux]bool{c.leader.mux: false, c.follower.mux: true} {
 		wire.LookupBatch.Handle(mux, func(ctx context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
 			response := &wire.LookupBatchResponse{}
-			for _, id := range request.FileIds {
-				response.Files = append(response.Files, c.readRecord(id, isFollower))
+			fileCount, err := request.CountFiles()
+			for index := range fileCount {
+				found := c.readRecord(request.GetFileID(index)[:], isFollower).GetLocation()
+				response.AddLocation(&found)
 			}
 			if !isFollower {
 				c.lookupCount.Add(1)
 				syncutil.Sleep(ctx, time.Duration(c.lookupDelay.Load()))
 			}
-			return response, nil
+			return response, err
 		})
 	}
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
@@ -274,7 +276,8 @@ func (c *mockCluster) GetDirectory() *wire.Directory {
 func (c *mockCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
 	return c.GetDirectory(), nil
 }
-func (c *mockCluster) GetLeader(uint32) link.Caller { return &c.leader }
+func (c *mockCluster) GetLeader(uint32) link.Caller   { return &c.leader }
+func (c *mockCluster) GetLeaderAddress(uint32) string { return "leader" }
 func (c *mockCluster) ListReplicas(uint32) []link.Caller {
 	return []link.Caller{&c.leader, &c.follower}
 }

@@ -11,7 +11,7 @@ const (
 	// PartSize is the payload length of every append but a file's last, and the largest read.
 	PartSize = 16 * crypt.SealedChunkSize
 	// MaxLookupBatchSize bounds a batch, whose records a replica reads one after another.
-	MaxLookupBatchSize = 32
+	MaxLookupBatchSize = 64
 	// MaxDeclaredBytes, 64 TiB, is the largest quota and uplink of a peer. It keeps a sum over 131,000 peers within an int64.
 	MaxDeclaredBytes = 1 << 46
 	// SilenceIntervals is the number of heartbeat intervals without a received byte after which either side closes a

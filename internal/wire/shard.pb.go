@@ -243,11 +243,12 @@ func (x *LookupResponse) GetReferenceVersion() uint64 {
 	return 0
 }
 
-// LookupBatchRequest reads any replica's state without confirming that it is current.
+// LookupBatchRequest reads a coordinator's replicas without confirming that they are current.
 type LookupBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	FileIds       [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Concatenated IDs, of any shards.
+	FileIds       []byte `protobuf:"bytes,2,opt,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,24 +283,28 @@ func (*LookupBatchRequest) Descriptor() ([]byte, []int) {
 	return file_wire_shard_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *LookupBatchRequest) GetShard() uint32 {
+func (x *LookupBatchRequest) GetShardCount() uint32 {
 	if x != nil {
-		return x.Shard
+		return x.ShardCount
 	}
 	return 0
 }
 
-func (x *LookupBatchRequest) GetFileIds() [][]byte {
+func (x *LookupBatchRequest) GetFileIds() []byte {
 	if x != nil {
 		return x.FileIds
 	}
 	return nil
 }
 
+// LookupBatchResponse has a wire.Location for each file, in two flat arrays, which decode without an allocation for
+// each file. A file that is not found proves nothing: only Lookup establishes absence.
 type LookupBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One element for each file. One that is not found proves nothing: only Lookup establishes absence.
-	Files         []*LookupResponse `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// For each file: holder count, recorded count, stable holders, generation, sealed size and delete count.
+	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// For each file: the volume's ID, then its holders' IDs.
+	Ids           []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,9 +339,16 @@ func (*LookupBatchResponse) Descriptor() ([]byte, []int) {
 	return file_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *LookupBatchResponse) GetFiles() []*LookupResponse {
+func (x *LookupBatchResponse) GetNumbers() []uint64 {
 	if x != nil {
-		return x.Files
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *LookupBatchResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -1607,12 +1619,14 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
-	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"E\n" +
-	"\x12LookupBatchRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
-	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"J\n" +
-	"\x13LookupBatchResponse\x123\n" +
-	"\x05files\x18\x01 \x03(\v2\x1d.holdfast.wire.LookupResponseR\x05files\"w\n" +
+	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"P\n" +
+	"\x12LookupBatchRequest\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\x19\n" +
+	"\bfile_ids\x18\x02 \x01(\fR\afileIds\"A\n" +
+	"\x13LookupBatchResponse\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03ids\"w\n" +
 	"\vFileVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -1775,18 +1789,17 @@ var file_wire_shard_proto_goTypes = []any{
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
-	2,  // 1: holdfast.wire.LookupBatchResponse.files:type_name -> holdfast.wire.LookupResponse
-	8,  // 2: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
-	13, // 3: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
-	0,  // 4: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
-	5,  // 5: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	23, // 6: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	19, // 7: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 1: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
+	13, // 2: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
+	0,  // 3: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
+	5,  // 4: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
+	23, // 5: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	19, // 6: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
