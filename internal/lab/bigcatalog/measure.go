@@ -12,7 +12,6 @@ import (
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
@@ -32,10 +31,13 @@ var errWrongAnswer = errors.New("wrong answer")
 type MeasureOptions struct {
 	Size
 	LookupClientCount, CommitClientCount int
-	Duration                             time.Duration
+	// BatchSize is the number of lookups in a call of LookupBatch. Zero selects Lookup.
+	BatchSize int
+	Duration  time.Duration
 }
 
 // OperationReport describes one kind of operation. Latencies include failed operations, and the retries within one.
+// A batch is one operation, except in PerSecond.
 type OperationReport struct {
 	Count           int64   `json:"count"`
 	PerSecond       float64 `json:"per_s"`
@@ -83,6 +85,9 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	if err := options.Validate(directory.Settings); err != nil {
 		return nil, err
 	}
+	if options.BatchSize < 0 || options.BatchSize > wire.MaxLookupBatchSize {
+		return nil, fmt.Errorf("batch-size is %d; expected 0 to %d", options.BatchSize, wire.MaxLookupBatchSize)
+	}
 	var layouts []*shardLayout
 	for shard := range directory.Settings.ShardCount {
 		layouts = append(layouts, newShardLayout(options.Size, directory, shard))
@@ -91,8 +96,9 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	var group sync.WaitGroup
 	group.Go(func() {
 		report.Lookups = runClients(ctx, options.LookupClientCount, options.Duration, func(ctx context.Context) error {
-			return checkLookup(ctx, servers, layouts[rand.N(len(layouts))])
+			return checkLookups(ctx, servers, layouts[rand.N(len(layouts))], options.BatchSize)
 		})
+		report.Lookups.PerSecond *= float64(max(options.BatchSize, 1))
 	})
 	group.Go(func() {
 		report.Commits = runClients(ctx, options.CommitClientCount, options.Duration, func(ctx context.Context) error { return commitRecord(ctx, servers) })
@@ -101,14 +107,36 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	return report, ctx.Err()
 }
 
-func checkLookup(ctx context.Context, servers *remote.Servers, layout *shardLayout) error {
-	file, volumeIndex := layout.getFile(rand.N(layout.FileCount))
-	response, err := wire.Lookup.Call(ctx, servers.Client.GetLeader(wire.GetShardGroup(layout.Shard)), &wire.LookupRequest{Shard: layout.Shard, FileId: file.FileId})
-	if err != nil {
-		return err
+func checkLookups(ctx context.Context, servers *remote.Servers, layout *shardLayout, batchSize int) error {
+	ids, expected := make([]crypt.FileID, max(batchSize, 1)), make([]wire.Location, max(batchSize, 1))
+	for index := range ids {
+		file, volumeIndex := layout.getFile(rand.N(layout.FileCount))
+		ids[index] = crypt.FileID(file.FileId)
+		expected[index] = wire.Location{
+			VolumeID: layout.GetVolumeID(volumeIndex), Generation: file.Generation, SealedSize: file.SealedSize, Holders: layout.listHolders(volumeIndex),
+		}
 	}
-	if !proto.Equal(response.File, file) || response.VolumeId != layout.GetVolumeID(volumeIndex) || !slices.Equal(response.PeerIds, layout.listHolders(volumeIndex)) {
-		return fmt.Errorf("%w: lookup of %x returned %v", errWrongAnswer, file.FileId, response)
+	leader, actual := servers.Client.GetLeader(wire.GetShardGroup(layout.Shard)), make([]wire.Location, len(ids))
+	if batchSize == 0 {
+		response, err := wire.Lookup.Call(ctx, leader, &wire.LookupRequest{Shard: layout.Shard, FileId: ids[0][:]})
+		if err != nil {
+			return err
+		}
+		actual[0] = response.GetLocation()
+	} else {
+		response, err := wire.LookupBatch.Call(ctx, leader, wire.NewLookupBatchRequest(ids, layout.Directory.Settings.ShardCount))
+		if err != nil {
+			return err
+		}
+		for index, location := range response.ListLocations(len(ids)) {
+			actual[index] = location
+		}
+	}
+	for index, location := range actual {
+		if e := expected[index]; location.VolumeID != e.VolumeID || location.Generation != e.Generation || location.SealedSize != e.SealedSize ||
+			!slices.Equal(location.Holders[:location.RecordedCount], e.Holders) {
+			return fmt.Errorf("%w: lookup of %s returned %+v", errWrongAnswer, ids[index], location)
+		}
 	}
 	return nil
 }

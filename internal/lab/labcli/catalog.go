@@ -97,6 +97,7 @@ func newCatalogMeasureCommand() *cobra.Command {
 	flags.StringVar(&clusterFilePath, "cluster-file", "", "cluster file of the running coordinators")
 	addCatalogSizeFlags(flags, &options.Size)
 	flags.IntVar(&options.LookupClientCount, "lookup-clients", 256, "concurrent lookups")
+	flags.IntVar(&options.BatchSize, "batch-size", 0, "lookups in each call, as a gateway merges them; 0 sends single lookups")
 	flags.IntVar(&options.CommitClientCount, "commit-clients", 0, "concurrent uploads without bytes")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
 	requireFlags(command, "cluster-file")
