@@ -21,6 +21,9 @@ import (
 // maxPinnedFiles keeps a FinishRestore request within the message size limit.
 const maxPinnedFiles = 400_000
 
+// restartAdvice applies once a replica may exist, because restore refuses such coordinators.
+const restartAdvice = "empty the coordinators' data directories, and run restore again"
+
 // Backup is an open backup file whose checksum has been verified.
 type Backup struct {
 	Summary BackupSummary
@@ -125,7 +128,7 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 	for _, address := range directory.CoordinatorAddresses {
 		calls.Go(func() error {
 			if _, err := wire.FinishRestore.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
-				return fmt.Errorf("create the replicas on %s: %w; empty the coordinators' data directories, and run restore again", address, err)
+				return fmt.Errorf("create the replicas on %s: %w; %s", address, err, restartAdvice)
 			}
 			return nil
 		})
@@ -133,7 +136,11 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	return s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
+	s.logger.Info("replicas created")
+	if err := s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) }); err != nil {
+		return fmt.Errorf("wait for the restored groups' leaders: %w; %s", err, restartAdvice)
+	}
+	return nil
 }
 
 // stageChunk sends a chunk to every member of its group.
