@@ -102,17 +102,17 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 
 // HandleWithPayload registers a handler, and replaces any previous handler of the method.
 func (m Method[Req, Resp]) HandleWithPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
-	m.registerHandler(mux, handler, Response{})
+	mux.register(m.ID, m.adaptHandler(handler, Response{}))
 }
 
 // HandleWithPooledPayload is HandleWithPayload for a handler that keeps no reference to the payload that it returns.
 // The payload goes to bufferpool.Put once it is sent.
 func (m Method[Req, Resp]) HandleWithPooledPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
-	m.registerHandler(mux, handler, Response{isPooled: true})
+	mux.register(m.ID, m.adaptHandler(handler, Response{isPooled: true}))
 }
 
-func (m Method[Req, Resp]) registerHandler(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) {
-	mux.register(m.ID, func(ctx context.Context, message Request) (Response, error) {
+func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) CallerFunc {
+	return func(ctx context.Context, message Request) (Response, error) {
 		request := new(Req)
 		if err := proto.Unmarshal(message.Header, any(request).(proto.Message)); err != nil {
 			return Response{}, Errorf(CodeInvalid, "malformed %s request header: %w", m.Name, err)
@@ -126,5 +126,5 @@ func (m Method[Req, Resp]) registerHandler(mux *Mux, handler func(context.Contex
 			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
 		}
 		return Response{Header: header, Payload: payload, isPooled: template.isPooled}, nil
-	})
+	}
 }

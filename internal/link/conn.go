@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -26,7 +27,7 @@ const (
 
 // Options configure one side of a connection. The zero value makes calls and serves none.
 type Options struct {
-	// Handler executes incoming requests, each in its own goroutine.
+	// Handler executes incoming requests, each in its own goroutine. A *Mux may also have inline handlers.
 	Handler Caller
 	// MaxMessageSize lowers the size limit of incoming messages. A larger one fails its call with CodeInvalid.
 	MaxMessageSize int
@@ -66,8 +67,10 @@ type Conn struct {
 	admission  admission
 
 	isWriting bool
-	batchSize int
-	share     uplinkShare
+	// The goroutine that has set isWriting owns batchSize and isBatchFull.
+	batchSize   int
+	isBatchFull bool
+	share       uplinkShare
 
 	keepalive       *time.Timer
 	silentTicks     int
@@ -105,6 +108,7 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 		batchSize: initialBatchSize,
 	}
 	c.handlerContext = context.WithValue(context.Background(), connKey{}, c)
+	transport.isBatching = true
 	if options.Uplink.isLimited() {
 		c.share.wake = make(chan struct{}, 1)
 	}
@@ -125,6 +129,9 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 // run reads frames until the connection closes, then waits for the writer and the handlers.
 func (c *Conn) run() {
 	reader := frameReader{conn: c}
+	if mux, ok := c.options.Handler.(*Mux); ok {
+		reader.mux, c.transport.beforeReceive = mux, reader.flushResponses
+	}
 	var err error
 	for err == nil {
 		err = reader.readFrame()
@@ -146,8 +153,15 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 		kind:     frameRequest,
 		envelope: envelope{method: request.Method, target: request.Target, isBackground: request.Background},
 	}
-	if err := c.startCall(call, request); err != nil {
+	isWriter, shouldYield, err := c.startCall(call, request)
+	if err != nil {
 		return Response{}, err
+	}
+	if shouldYield {
+		runtime.Gosched()
+	}
+	if isWriter {
+		c.writeInline(maxCallerWriteBytes)
 	}
 	select {
 	case <-call.done:
@@ -157,14 +171,15 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	return call.result.response, call.result.err
 }
 
-func (c *Conn) startCall(call *outgoingCall, request Request) error {
+// startCall queues a request, and reports whether the caller must write it.
+func (c *Conn) startCall(call *outgoingCall, request Request) (isWriter, shouldYield bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err != nil {
-		return c.err
+		return false, false, c.err
 	}
 	if len(c.outgoing) >= maxOutgoingCalls {
-		return Errorf(CodeOverloaded, "connection to %v already has %d calls in progress", c.RemoteAddr(), maxOutgoingCalls)
+		return false, false, Errorf(CodeOverloaded, "connection to %v already has %d calls in progress", c.RemoteAddr(), maxOutgoingCalls)
 	}
 	c.lastCallID++
 	for c.outgoing[c.lastCallID] != nil {
@@ -174,8 +189,8 @@ func (c *Conn) startCall(call *outgoingCall, request Request) error {
 	call.request.setBody(request.Header, request.Payload)
 	c.outgoing[c.lastCallID] = call
 	c.queue.push(&call.request)
-	c.startWriterLocked()
-	return nil
+	isWriter = c.claimWriterLocked()
+	return isWriter, isWriter && c.canGrowBatchLocked(), nil
 }
 
 // abandonCall fails a call that has no result yet, and tells the remote side if it has received the request.

@@ -1,10 +1,11 @@
 package link
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 )
 
 // maxDelayedWrites bounds the writes that a delayedWriter holds. One more blocks.
@@ -24,8 +25,6 @@ type delayedWrite struct {
 
 // startSendDelay applies Options.SendDelay until the connection closes.
 func (c *Conn) startSendDelay() {
-	c.transport.writeMu.Lock()
-	defer c.transport.writeMu.Unlock()
 	output := c.transport.writer
 	delayed := &delayedWriter{delay: c.options.SendDelay, writes: make(chan delayedWrite, maxDelayedWrites), done: c.done}
 	c.transport.writer = delayed
@@ -34,11 +33,18 @@ func (c *Conn) startSendDelay() {
 
 func (w *delayedWriter) Write(p []byte) (int, error) {
 	select {
-	case w.writes <- delayedWrite{bytes.Clone(p), time.Now().Add(w.delay)}:
+	case w.writes <- delayedWrite{append(bufferpool.Get(len(p))[:0], p...), time.Now().Add(w.delay)}:
 		return len(p), nil
 	case <-w.done:
 		return 0, net.ErrClosed
 	}
+}
+
+func (w *delayedWriter) tryWrite(p []byte) (int, error) {
+	if len(w.writes) == cap(w.writes) {
+		return 0, nil
+	}
+	return w.Write(p)
 }
 
 // forwardWrites always returns an error.
@@ -50,6 +56,7 @@ func (w *delayedWriter) forwardWrites(output io.Writer) error {
 			if _, err := output.Write(write.data); err != nil {
 				return err
 			}
+			bufferpool.Put(write.data)
 		case <-w.done:
 			return net.ErrClosed
 		}

@@ -110,17 +110,13 @@ func (c *Conn) serveCall(ctx context.Context, cancel context.CancelFunc, call *i
 		isReceived: true,
 	})
 	cancel()
-	if err != nil {
-		response.Header = []byte(truncateErrorText(err.Error()))
-		response.Payload = []byte(truncateErrorText(GetRedirect(err)))
-	}
-	if c.queueResponse(call, GetCode(err), response) {
+	if c.finishHandler(call, response, err) {
 		c.runWriter()
 	}
 }
 
-// queueResponse reports whether the calling goroutine must run the writer.
-func (c *Conn) queueResponse(call *incomingCall, code Code, response Response) bool {
+// finishHandler reports whether the calling goroutine must run the writer.
+func (c *Conn) finishHandler(call *incomingCall, response Response, err error) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call.cancelHandler = nil
@@ -128,15 +124,23 @@ func (c *Conn) queueResponse(call *incomingCall, code Code, response Response) b
 		c.admission.release(&call.request)
 		return false
 	}
+	c.queueResponseLocked(call, response, err)
+	return c.claimWriterLocked()
+}
+
+func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err error) {
+	if err != nil {
+		response.Header = []byte(truncateErrorText(err.Error()))
+		response.Payload = []byte(truncateErrorText(GetRedirect(err)))
+	}
 	call.response = message{
 		kind:     frameResponse,
-		envelope: envelope{callID: call.request.callID, code: code, isBackground: call.request.isBackground},
+		envelope: envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
 		incoming: call,
 		isPooled: response.isPooled,
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)
-	return c.claimWriterLocked()
 }
 
 func (c *Conn) finishMessageLocked(sent *message) {
@@ -163,6 +167,6 @@ func (c *Conn) cancelIncomingLocked(call *incomingCall) {
 	}
 	c.admission.release(&call.request)
 	if call.response.isQueued {
-		c.queue.remove(&call.response) // A queued message implies a running writer, which sends any abort frame.
+		c.queue.remove(&call.response) // A partly sent message implies a running writer, which sends any abort frame.
 	}
 }

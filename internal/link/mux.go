@@ -10,17 +10,31 @@ import (
 
 // Mux routes requests to handlers by method ID. Handlers may be registered while it serves.
 type Mux struct {
-	mu       sync.RWMutex
-	handlers map[uint16]CallerFunc
+	mu                       sync.RWMutex
+	handlers, inlineHandlers map[uint16]CallerFunc
 }
 
 // NewMux returns a Mux without handlers.
-func NewMux() *Mux { return &Mux{handlers: make(map[uint16]CallerFunc)} }
+func NewMux() *Mux {
+	return &Mux{handlers: make(map[uint16]CallerFunc), inlineHandlers: make(map[uint16]CallerFunc)}
+}
 
 func (m *Mux) register(method uint16, handler CallerFunc) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.handlers[method] = handler
+}
+
+func (m *Mux) registerInline(method uint16, handler CallerFunc) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inlineHandlers[method] = handler
+}
+
+func (m *Mux) getInlineHandler(method uint16) CallerFunc {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.inlineHandlers[method]
 }
 
 // Call runs the request's handler. An in-process call has the ownership and cancellation rules of a remote one.

@@ -31,11 +31,15 @@ type refusalError struct {
 
 func (e *refusalError) Error() string { return "refused by the server: " + e.reason }
 
-// frameReader decodes a connection's frames. It never waits for the writer or for a handler.
+// frameReader decodes a connection's frames. It never waits for the socket to take bytes, or for a handler that may block.
 type frameReader struct {
 	conn    *Conn
 	lanes   [laneCount]*partialMessage
 	scratch [envelopeSize]byte
+	// mux is the connection's handler, if that may have inline handlers.
+	mux *Mux
+	// unflushedBytes is positive while inline responses are queued for which no writer was started.
+	unflushedBytes int
 }
 
 func (r *frameReader) readFrame() error {
@@ -51,7 +55,7 @@ func (r *frameReader) readFrame() error {
 	case (kind == frameRequest || kind == frameResponse) && length >= envelopeSize && partial == nil:
 		return r.readFirstFrame(kind, lane, length-envelopeSize)
 	case kind == frameData && partial != nil:
-		if readClock()-r.conn.transport.lastSend.Load() > int64(progressInterval) {
+		if r.conn.transport.lastReceive.Load()-r.conn.transport.lastSend.Load() > int64(progressInterval) {
 			r.sendPong()
 		}
 		return r.readData(partial, length)
@@ -169,7 +173,9 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 func (r *frameReader) deliver(complete *partialMessage) {
 	header, payload := complete.header, complete.payload
 	if complete.incoming != nil {
-		r.conn.startHandler(complete.incoming, header, payload)
+		if len(payload) > 0 || !r.serveInline(complete.incoming, header) {
+			r.conn.startHandler(complete.incoming, header, payload)
+		}
 		return
 	}
 	result := callResult{response: Response{Header: header, Payload: payload, isPooled: true}}

@@ -2,10 +2,9 @@
 
 package link
 
-import (
-	"io"
-	"net"
-)
+import "net"
 
 // configureSocket returns the socket itself, so TLS reads about one record per system call.
-func configureSocket(socket net.Conn) (io.Reader, io.Writer) { return socket, socket }
+func configureSocket(socket net.Conn) (bufferedReader, nonblockingWriter) {
+	return plainSocket{socket}, plainSocket{socket}
+}

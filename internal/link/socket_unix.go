@@ -14,18 +14,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsentBytes limits the bytes that wait in the kernel, where an urgent frame cannot pass them.
-const maxUnsentBytes = 64 << 10
+const (
+	// maxUnsentBytes limits the bytes that wait in the kernel, where an urgent frame cannot pass them.
+	maxUnsentBytes = 64 << 10
+	// maxRawReads is the number of reads without a wait after which a reader makes ordinary system calls. They wake the
+	// runtime's monitor thread, without which a busy reader on the only processor would starve the other connections.
+	maxRawReads = 16
+)
 
 // configureSocket sets socket options and returns the most efficient reader and writer of the socket.
-func configureSocket(socket net.Conn) (io.Reader, io.Writer) {
+func configureSocket(socket net.Conn) (bufferedReader, nonblockingWriter) {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
-		return socket, socket
+		return plainSocket{socket}, plainSocket{socket}
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return socket, socket
+		return plainSocket{socket}, plainSocket{socket}
 	}
 	// The option only improves latency, so a kernel that lacks it is acceptable.
 	_ = raw.Control(func(fd uintptr) {
@@ -34,35 +39,40 @@ func configureSocket(socket net.Conn) (io.Reader, io.Writer) {
 	reader := &socketReader{raw: raw}
 	reader.tryRead = reader.readAvailable
 	writer := &socketWriter{raw: raw}
-	writer.tryWrite = writer.writeAvailable
+	writer.writeFunc = writer.writeAvailable
 	return reader, writer
 }
 
-// socketWriter serves one Write at a time.
+// socketWriter implements nonblockingWriter.
 type socketWriter struct {
 	raw syscall.RawConn
-	// tryWrite is writeAvailable, stored to avoid an allocation for each write.
-	tryWrite  func(fd uintptr) bool
+	// writeFunc is writeAvailable, stored to avoid an allocation for each write.
+	writeFunc func(fd uintptr) bool
 	unwritten []byte
+	mayWait   bool
 	err       error
 }
 
-func (w *socketWriter) Write(p []byte) (int, error) {
-	w.unwritten, w.err = p, nil
-	err := w.raw.Write(w.tryWrite)
+func (w *socketWriter) Write(p []byte) (int, error) { return w.writeBytes(p, true) }
+
+func (w *socketWriter) tryWrite(p []byte) (int, error) { return w.writeBytes(p, false) }
+
+func (w *socketWriter) writeBytes(p []byte, mayWait bool) (int, error) {
+	w.unwritten, w.mayWait, w.err = p, mayWait, nil
+	err := w.raw.Write(w.writeFunc)
 	count := len(p) - len(w.unwritten)
 	w.unwritten = nil
 	return count, cmp.Or(err, w.err)
 }
 
-// writeAvailable returns false when the write would block.
+// writeAvailable returns false to wait until the socket is writable.
 func (w *socketWriter) writeAvailable(fd uintptr) bool {
 	for len(w.unwritten) > 0 && w.err == nil {
 		switch count, err := writeSocket(fd, w.unwritten); {
 		case err == nil:
 			w.unwritten = w.unwritten[count:]
 		case errors.Is(err, syscall.EAGAIN):
-			return false
+			return !w.mayWait
 		case !errors.Is(err, syscall.EINTR):
 			w.err = os.NewSyscallError("write", err)
 		}
@@ -79,7 +89,11 @@ type socketReader struct {
 	unread  []byte
 	err     error
 	records recordScanner
+	// readCount is the number of reads since the last wait.
+	readCount int
 }
+
+func (r *socketReader) hasUnread() bool { return len(r.unread) > 0 }
 
 func (r *socketReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
@@ -124,9 +138,9 @@ func (s *recordScanner) advance(data []byte) int {
 // readAvailable returns false when the read would block.
 func (r *socketReader) readAvailable(fd uintptr) bool {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
-	n, err := readSocket(fd, buffer[:])
+	n, err := r.readOnce(fd, buffer[:])
 	for errors.Is(err, syscall.EINTR) {
-		n, err = readSocket(fd, buffer[:])
+		n, err = r.readOnce(fd, buffer[:])
 	}
 	if n > 0 {
 		r.buffer, r.unread = buffer, buffer[:n]
@@ -134,10 +148,19 @@ func (r *socketReader) readAvailable(fd uintptr) bool {
 	}
 	bufferPool.Put(buffer)
 	if errors.Is(err, syscall.EAGAIN) {
+		r.readCount = 0
 		return false
 	}
 	if r.err = io.EOF; err != nil {
 		r.err = os.NewSyscallError("read", err)
 	}
 	return true
+}
+
+func (r *socketReader) readOnce(fd uintptr, buffer []byte) (int, error) {
+	if r.readCount >= maxRawReads {
+		return syscall.Read(int(fd), buffer)
+	}
+	r.readCount++
+	return readSocket(fd, buffer)
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -8,23 +9,62 @@ import (
 	"time"
 )
 
-var clockOrigin = time.Now()
+const (
+	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
+	writeTimeout = time.Minute
+	// maxPendingRecordBytes bounds the records that TLS writes between two batches.
+	maxPendingRecordBytes = 1 << 10
+)
+
+var (
+	clockOrigin = time.Now()
+
+	errTooManyRecords = errors.New("remote side requests too many TLS key updates")
+)
 
 // readClock returns monotonic nanoseconds.
 func readClock() int64 { return int64(time.Since(clockOrigin)) }
+
+// bufferedReader is the receiving side of a socket.
+type bufferedReader interface {
+	io.Reader
+	// hasUnread reports whether Read can return bytes without a system call.
+	hasUnread() bool
+}
+
+// nonblockingWriter is the sending side of a socket. It serves one call at a time.
+type nonblockingWriter interface {
+	io.Writer
+	// tryWrite writes the prefix of p that needs no wait, which may be empty.
+	tryWrite(p []byte) (int, error)
+}
+
+// plainSocket adapts a socket that offers no system calls.
+type plainSocket struct{ net.Conn }
+
+func (plainSocket) hasUnread() bool              { return false }
+func (plainSocket) tryWrite([]byte) (int, error) { return 0, nil }
 
 // transport is the socket below TLS. crypto/tls makes a system call for each 16 KiB record; transport merges them.
 type transport struct {
 	net.Conn
 	// lastReceive and lastSend are values of readClock.
 	lastReceive, lastSend atomic.Int64
-	reader                io.Reader
-	writer                io.Writer
+	reader                bufferedReader
+	writer                nonblockingWriter
+	// beforeReceive, if set, is called before each read that may wait.
+	beforeReceive func()
+	// isBatching is set after the handshake. Write then never blocks, so nothing waits while it holds a lock of TLS.
+	isBatching bool
 
-	// writeMu orders the writer's batches and the alerts and key updates that TLS writes from the reader.
-	writeMu sync.Mutex
-	// records collects writes while it is not nil.
+	// recordsMu orders the writer's batches and the alerts and key updates that TLS writes from the reader.
+	recordsMu sync.Mutex
+	// records collects writes up to its capacity. Those between two batches are sent with the next one.
 	records []byte
+
+	// unsent is the rest of the last batch, and lies in unsentBuffer. Both belong to the connection's writer.
+	unsent       []byte
+	unsentBuffer *[bufferSize]byte
 }
 
 func newTransport(socket net.Conn) *transport {
@@ -43,6 +83,12 @@ func (t *transport) discardUnsent() {
 }
 
 func (t *transport) Read(p []byte) (int, error) {
+	if t.reader.hasUnread() {
+		return t.reader.Read(p)
+	}
+	if t.beforeReceive != nil {
+		t.beforeReceive()
+	}
 	n, err := t.reader.Read(p)
 	if n > 0 {
 		t.lastReceive.Store(readClock())
@@ -51,34 +97,59 @@ func (t *transport) Read(p []byte) (int, error) {
 }
 
 func (t *transport) Write(p []byte) (int, error) {
-	t.writeMu.Lock()
-	defer t.writeMu.Unlock()
-	if t.records == nil {
+	if !t.isBatching {
 		return t.writer.Write(p)
+	}
+	t.recordsMu.Lock()
+	defer t.recordsMu.Unlock()
+	if t.records == nil {
+		t.records = make([]byte, 0, maxPendingRecordBytes)
+	}
+	if len(p) > cap(t.records)-len(t.records) {
+		return 0, errTooManyRecords
 	}
 	t.records = append(t.records, p...)
 	return len(p), nil
 }
 
-// writeCoalesced writes batch to stream, which writes to t, and sends the result with one system call.
-func (t *transport) writeCoalesced(stream io.Writer, batch []byte, deadline time.Time) error {
-	if err := t.SetWriteDeadline(deadline); err != nil {
-		return err
-	}
-	buffer := bufferPool.Get().(*[bufferSize]byte)
-	defer bufferPool.Put(buffer)
-	t.writeMu.Lock()
-	t.records = buffer[:0]
-	t.writeMu.Unlock()
+// startBatch writes batch to stream, which writes to t, and sends as much of the result as needs no wait.
+// If unsent is not empty afterwards, finishBatch must be called next.
+func (t *transport) startBatch(stream io.Writer, batch []byte) error {
+	t.unsentBuffer = bufferPool.Get().(*[bufferSize]byte)
+	t.recordsMu.Lock()
+	t.records = append(t.unsentBuffer[:0], t.records...)
+	t.recordsMu.Unlock()
 
 	_, err := stream.Write(batch)
 
-	t.writeMu.Lock()
-	defer t.writeMu.Unlock()
+	t.recordsMu.Lock()
+	t.unsent, t.records = t.records, nil
+	t.recordsMu.Unlock()
 	if err == nil {
-		_, err = t.writer.Write(t.records)
+		var count int
+		count, err = t.writer.tryWrite(t.unsent)
+		t.unsent = t.unsent[count:]
 	}
-	t.records = nil
-	t.lastSend.Store(readClock())
+	if err != nil || len(t.unsent) == 0 {
+		t.releaseBatch()
+	}
 	return err
+}
+
+// finishBatch waits until the socket has taken the rest of the batch. Only such a wait pays for a timer.
+func (t *transport) finishBatch() error {
+	defer t.releaseBatch()
+	if err := t.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	if _, err := t.writer.Write(t.unsent); err != nil {
+		return err
+	}
+	return t.SetWriteDeadline(time.Time{})
+}
+
+func (t *transport) releaseBatch() {
+	bufferPool.Put(t.unsentBuffer)
+	t.unsent, t.unsentBuffer = nil, nil
+	t.lastSend.Store(readClock())
 }

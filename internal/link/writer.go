@@ -20,11 +20,12 @@ const (
 	// minCallsToYield is the number of calls in progress from which the writer yields before a small batch.
 	minCallsToYield = 4
 
-	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
-	writeTimeout = time.Minute
+	// A goroutine that has queued a message writes at most this much itself, and leaves the rest to a new goroutine.
+	maxCallerWriteBytes = maxBatchSize
+	maxReaderWriteBytes = 2 << 20
 
-	// bufferSize leaves room for a batch's last frame and for the overhead of TLS records.
-	bufferSize = maxBatchSize + 2<<10
+	// bufferSize leaves room for a batch's last frame, for the overhead of TLS records, and for pending records.
+	bufferSize = maxBatchSize + 2<<10 + maxPendingRecordBytes
 )
 
 // bufferPool lends buffers for the duration of one read or write, so that an idle connection holds none.
@@ -33,17 +34,18 @@ var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // startWriterLocked makes sure that a goroutine sends the queue. An idle connection has no writer goroutine.
 func (c *Conn) startWriterLocked() {
 	if c.claimWriterLocked() {
-		c.tasks.Go(c.runWriter)
+		go c.runWriter()
 	}
 }
 
-// claimWriterLocked reports whether the caller has become responsible for calling runWriter.
+// claimWriterLocked reports whether the caller has become responsible for calling runWriter or writeInline.
 func (c *Conn) claimWriterLocked() bool {
 	if c.isWriting || c.err != nil {
 		c.share.signal()
 		return false
 	}
 	c.isWriting = true
+	c.tasks.Add(1)
 	return true
 }
 
@@ -51,21 +53,34 @@ func (c *Conn) claimWriterLocked() bool {
 func (c *Conn) runWriter() {
 	goroutine.GrowStack()
 	for {
+		if len(c.transport.unsent) > 0 {
+			c.finishBatch()
+		}
 		if c.canGrowBatch() {
 			runtime.Gosched()
 		}
-		buffer := bufferPool.Get().(*[bufferSize]byte)
-		batch, delay := c.takeBatch(buffer[:0])
-		if len(batch) > 0 {
-			c.writeBatch(batch)
-		}
-		bufferPool.Put(buffer)
-		if delay > 0 {
+		if size, delay := c.startBatch(); delay > 0 {
 			c.share.wait(delay, c.done)
-		} else if len(batch) == 0 {
+		} else if size == 0 {
 			return
 		}
 	}
+}
+
+// writeInline is runWriter for a goroutine that must not wait. It passes the work to a new goroutine when the socket or
+// the uplink is full, or after maxBytes.
+func (c *Conn) writeInline(maxBytes int) {
+	for maxBytes > 0 && len(c.transport.unsent) == 0 {
+		size, delay := c.startBatch()
+		if delay > 0 {
+			break
+		}
+		if size == 0 {
+			return
+		}
+		maxBytes -= size
+	}
+	go c.runWriter()
 }
 
 // canGrowBatch reports whether other calls are in progress and the next batch has room for their messages. Yielding
@@ -73,38 +88,67 @@ func (c *Conn) runWriter() {
 func (c *Conn) canGrowBatch() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.canGrowBatchLocked()
+}
+
+func (c *Conn) canGrowBatchLocked() bool {
 	return len(c.outgoing)+len(c.incoming) >= minCallsToYield && c.queue.size > 0 && c.queue.size < c.batchSize/2
 }
 
-// takeBatch returns frames to write, or a time to wait for the uplink, or neither when the writer must stop.
-func (c *Conn) takeBatch(batch []byte) ([]byte, time.Duration) {
+// takeBatch returns frames to write in a buffer of bufferPool, or a time to wait for the uplink, or neither when the
+// writer must stop.
+func (c *Conn) takeBatch() ([]byte, time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	waiting, uplink := c.queue.getDemand(), c.options.Uplink
 	if waiting == (demand{}) {
 		uplink.withdraw(&c.share)
 		c.isWriting = false
+		c.tasks.Done()
 		return nil, 0
 	}
-	if !uplink.isLimited() {
-		return c.queue.fill(batch, c.batchSize, true, c.finishMessageLocked), 0
+	fill := func(budget int, allowBulk bool) []byte {
+		return c.queue.fill(bufferPool.Get().(*[bufferSize]byte)[:0], budget, allowBulk, c.finishMessageLocked)
 	}
+	if !uplink.isLimited() {
+		return fill(c.batchSize, true), 0
+	}
+	var batch []byte
 	delay := uplink.send(&c.share, waiting, time.Now(), func(budget int, allowBulk bool) int {
-		batch = c.queue.fill(batch, min(budget, c.batchSize), allowBulk, c.finishMessageLocked)
+		batch = fill(min(budget, c.batchSize), allowBulk)
 		return computeWireSize(len(batch))
 	})
 	return batch, delay
 }
 
-func (c *Conn) writeBatch(batch []byte) {
-	start := time.Now()
-	if err := c.transport.writeCoalesced(c.stream, batch, start.Add(writeTimeout)); err != nil {
-		c.fail(err)
-		return
+// startBatch sends as much of the next batch as needs no wait. Its results are those of takeBatch.
+func (c *Conn) startBatch() (size int, delay time.Duration) {
+	batch, delay := c.takeBatch()
+	if batch == nil {
+		return 0, delay
 	}
-	if elapsed := time.Since(start); elapsed > slowWriteTime {
+	defer bufferPool.Put((*[bufferSize]byte)(batch[:bufferSize]))
+	c.isBatchFull = len(batch) >= c.batchSize
+	if err := c.transport.startBatch(c.stream, batch); err != nil {
+		c.fail(err)
+	} else if len(c.transport.unsent) == 0 {
+		c.adaptBatchSize(0)
+	}
+	return len(batch), 0
+}
+
+func (c *Conn) finishBatch() {
+	start := time.Now()
+	if err := c.transport.finishBatch(); err != nil {
+		c.fail(err)
+	}
+	c.adaptBatchSize(time.Since(start))
+}
+
+func (c *Conn) adaptBatchSize(waitTime time.Duration) {
+	if waitTime > slowWriteTime {
 		c.batchSize = max(c.batchSize/2, minBatchSize)
-	} else if elapsed < fastWriteTime && len(batch) >= c.batchSize {
+	} else if waitTime < fastWriteTime && c.isBatchFull {
 		c.batchSize = min(c.batchSize*2, maxBatchSize)
 	}
 }

@@ -28,6 +28,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadCached fills buffer if that needs no wait for the disk or the file system, and reports whether it did.
+	ReadCached(buffer []byte, offset int64) bool
 	Sync() error
 	GetSize() (int64, error)
 	// CheckLinked returns an error that wraps fs.ErrNotExist if the file's path no longer leads to this file.
@@ -64,16 +66,6 @@ func (OSFileSystem) ListDirectory(path string) ([]string, error) {
 		names[i] = entry.Name()
 	}
 	return names, err
-}
-
-type osFile struct{ *os.File }
-
-func openOSFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, flags, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return osFile{file}, nil
 }
 
 func (f osFile) GetSize() (int64, error) {

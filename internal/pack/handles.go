@@ -54,12 +54,16 @@ func (c *handleCache) findOrInsert(path string, result *handle) *handle {
 	return result
 }
 
-func (c *handleCache) release(released *handle) {
+// unpin is release without the closing of a surplus file, which may wait for the file system.
+func (c *handleCache) unpin(released *handle) (isOverLimit bool) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	released.userCount--
-	isOverLimit := len(c.handles) > maxOpenFiles
-	c.mu.Unlock()
-	if isOverLimit {
+	return len(c.handles) > maxOpenFiles
+}
+
+func (c *handleCache) release(released *handle) {
+	if c.unpin(released) {
 		c.closeFirst(func(h *handle) bool { return h.userCount == 0 })
 	}
 }

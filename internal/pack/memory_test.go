@@ -207,6 +207,8 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (byteCount int, err err
 	return byteCount, err
 }
 
+func (*memoryFile) ReadCached([]byte, int64) bool { return false }
+
 func (f *memoryFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 	err = f.execute("write", func() error {
 		m := f.fileSystem

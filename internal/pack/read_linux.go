@@ -1,32 +1,64 @@
 package pack
 
 import (
+	"errors"
 	"math/bits"
+	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxCachedReadBytes bounds the time for which a raw system call keeps other goroutines from running.
-const maxCachedReadBytes = 512 << 10
+type osFile struct {
+	*os.File
+	// raw is nil if a read of cached bytes could wait for the file system.
+	raw syscall.RawConn
+}
 
-// ReadAt first asks for the bytes that the page cache holds, with a raw system call that does not wait for them. An
-// ordinary call wakes the runtime's monitor thread, which costs more than the read; see journal/main-job.md.
-func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	cachedCount := 0
-	if raw, err := f.SyscallConn(); err == nil && len(buffer) > 0 && len(buffer) <= maxCachedReadBytes && offset >= 0 {
-		// After any failure, the ordinary read reports the cause.
-		_ = raw.Control(func(fd uintptr) {
-			vector := unix.Iovec{Base: &buffer[0]}
-			vector.SetLen(len(buffer))
-			offsetHigh := uintptr(uint64(offset) >> (bits.UintSize - 1) >> 1)
-			count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), offsetHigh, unix.RWF_NOWAIT)
-			if errno == 0 {
-				cachedCount = int(count)
-			}
-		})
+func openOSFile(path string, flags int) (File, error) {
+	// Without O_NOATIME, a read may wait for the journal to record its time. Only the file's owner may set the flag.
+	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) {
+		if file, err = os.OpenFile(path, flags, 0o600); err == nil {
+			return osFile{File: file}, nil
+		}
 	}
-	count, err := f.File.ReadAt(buffer[cachedCount:], offset+int64(cachedCount))
-	return cachedCount + count, err
+	if err != nil {
+		return nil, err
+	}
+	// With readahead, a read of cached bytes may wait for the disk's queue to take the request for the next ones.
+	raw, err := file.SyscallConn()
+	if err != nil || raw.Control(func(fd uintptr) { err = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }) != nil || err != nil {
+		raw = nil
+	}
+	return osFile{file, raw}, nil
+}
+
+// ReadCached uses raw system calls, because an ordinary one wakes the runtime's monitor thread, which costs more than the
+// read. A raw call that waits stops a process with one processor, and RWF_NOWAIT still starts the I/O for a missing
+// page, so cachestat (Linux 6.5) is asked first. See journal/link-cost.md.
+func (f osFile) ReadCached(buffer []byte, offset int64) (isFilled bool) {
+	if f.raw == nil || len(buffer) == 0 || offset < 0 {
+		return false
+	}
+	_ = f.raw.Control(func(fd uintptr) {
+		if !isCached(fd, offset, int64(len(buffer))) {
+			return
+		}
+		vector := unix.Iovec{Base: &buffer[0]}
+		vector.SetLen(len(buffer))
+		offsetHigh := uintptr(uint64(offset) >> (bits.UintSize - 1) >> 1)
+		count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), offsetHigh, unix.RWF_NOWAIT)
+		isFilled = errno == 0 && int(count) == len(buffer)
+	})
+	return isFilled
+}
+
+// isCached reports whether the page cache holds every page of a range that is not empty.
+func isCached(fd uintptr, offset, length int64) bool {
+	pageSize := int64(os.Getpagesize())
+	byteRange, status := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, unix.Cachestat_t{}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, fd, uintptr(unsafe.Pointer(&byteRange)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	return errno == 0 && int64(status.Cache) > (offset+length-1)/pageSize-offset/pageSize
 }

@@ -20,6 +20,7 @@ const (
 func (d *daemon) newMux() *link.Mux {
 	mux := link.NewMux()
 	wire.Read.HandleWithPooledPayload(mux, d.handleRead)
+	wire.Read.HandleInline(mux, d.handleCachedRead)
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		return nil, d.store.Remove(request)
@@ -45,16 +46,40 @@ func (d *daemon) newMux() *link.Mux {
 		files, err := d.store.Locate(request.FileIds)
 		return &wire.LocateResponse{Files: files}, err
 	})
+	wire.Locate.HandleInline(mux, func(request *wire.LocateRequest) (*wire.LocateResponse, []byte, error) {
+		if len(request.FileIds) > 0 {
+			return nil, nil, link.ErrWouldBlock
+		}
+		return nil, nil, nil // An empty request is a gateway's probe.
+	})
 	return mux
 }
 
-func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
+func (d *daemon) admitRead() error {
 	syncutil.Notify(d.activityWakeup)
 	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
-		return nil, nil, link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
+		return link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
+	}
+	return nil
+}
+
+func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
+	if err := d.admitRead(); err != nil {
+		return nil, nil, err
 	}
 	data, err := d.store.Read(request)
 	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, err
+}
+
+func (d *daemon) handleCachedRead(request *wire.ReadRequest) (*wire.ReadResponse, []byte, error) {
+	if err := d.admitRead(); err != nil {
+		return nil, nil, err
+	}
+	data, ok := d.store.ReadCached(request)
+	if !ok {
+		return nil, nil, link.ErrWouldBlock
+	}
+	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, nil
 }
 
 func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {

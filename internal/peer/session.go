@@ -37,10 +37,10 @@ func (s *session) run(ctx context.Context) error {
 	idleTimer := time.NewTimer(0)
 	defer idleTimer.Stop()
 	mux := d.newMux()
-	wire.Ping.Handle(mux, func(_ context.Context, request *wire.PingRequest) (*wire.PeerHealth, error) {
+	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
-		return d.getHealth(), nil
+		return d.getHealth(), nil, nil
 	})
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
