@@ -124,12 +124,25 @@ func ScanPeers(reader pebble.Reader, visit func(peerID uint64, spec *wire.PeerSp
 	})
 }
 
-// ScanHistory visits the retained observations, in time order.
-func ScanHistory(reader pebble.Reader, visit func(*wire.Observation)) error {
-	return scanRecords(reader, prefixHistory, func(_ []byte, observation *wire.Observation) error {
-		visit(observation)
-		return nil
-	})
+// ScanHistory visits the retained observations after cursor in time order, and returns the cursor of the last. An empty
+// cursor is the start.
+func ScanHistory(reader pebble.Reader, cursor []byte, visit func(*wire.Observation)) ([]byte, error) {
+	const pageBytes = 1 << 20
+	for hasMore := true; hasMore; {
+		page, err := ReadHistoryPage(reader, cursor, pageBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, encoded := range page.Observations {
+			observation := &wire.Observation{}
+			if err := proto.Unmarshal(encoded, observation); err != nil {
+				return nil, fmt.Errorf("decode an observation after %x: %w", cursor, err)
+			}
+			visit(observation)
+		}
+		cursor, hasMore = page.Cursor, page.HasMore
+	}
+	return cursor, nil
 }
 
 // ReadHistoryPage returns the encoded observations after cursor, until they reach maxBytes. An empty cursor is the start.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -11,10 +12,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
 	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
+	modelFileName  = "peer-model"
 	followInterval = 100 * time.Millisecond
 	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its roster
 	// from the history that it has. Uploads must not depend on the root group.
@@ -87,7 +90,7 @@ func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, r
 	loaded := &loadedRoster{historyVersion: root.Meta.HistoryVersion, settings: root.Directory.Settings}
 	getClock := func() *wire.Clock { return group.StateMachine().(*catalog.Root).GetState().Directory.GetClock() }
 	err := group.View(func(reader pebble.Reader) (err error) {
-		loaded.Roster, err = roster.Load(reader, root, getClock, c.view)
+		loaded.Roster, err = roster.Load(c.getHistory(reader, root), getClock, c.view)
 		return err
 	})
 	if err != nil {
@@ -106,6 +109,23 @@ func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, r
 	close(c.rosterChanged)
 	c.rosterChanged = make(chan struct{})
 	return loaded, nil
+}
+
+func (c *coordinator) getHistory(reader pebble.Reader, root catalog.RootState) roster.History {
+	return roster.History{Reader: reader, Root: root, ModelPath: filepath.Join(c.config.DataDirectory, modelFileName), Logger: c.config.Logger}
+}
+
+// saveModels bounds the history that the next start replays, until ctx ends.
+func (c *coordinator) saveModels(ctx context.Context) error {
+	// The margin makes sure that a whole interval of history has accumulated.
+	for syncutil.Sleep(ctx, roster.ModelSaveInterval+time.Minute) {
+		if group, root := c.getRoot(); root.Directory != nil {
+			if err := group.View(func(reader pebble.Reader) error { return c.getHistory(reader, root).SaveModel() }); err != nil {
+				c.config.Logger.Warn("the peer model was not saved; the next start replays more history", "error", err)
+			}
+		}
+	}
+	return nil
 }
 
 // lead serves a group while this replica leads it, and starts again whenever the roster is replaced.

@@ -169,9 +169,8 @@ func requireStoredHistory(t *testing.T, path string) {
 	db := mustSucceed(pebble.Open(path, &pebble.Options{ReadOnly: true}))(t)
 	defer db.Close()
 	peerCount, onlineCount := 0, 0
-	err := errors.Join(
-		catalog.ScanPeers(db, func(_ uint64, spec *wire.PeerSpec) { peerCount += strings.Count(spec.Name, "peer-") }),
-		catalog.ScanHistory(db, func(observation *wire.Observation) { onlineCount += len(observation.OnlinePeerIds) }))
+	_, err := catalog.ScanHistory(db, nil, func(observation *wire.Observation) { onlineCount += len(observation.OnlinePeerIds) })
+	err = errors.Join(err, catalog.ScanPeers(db, func(_ uint64, spec *wire.PeerSpec) { peerCount += strings.Count(spec.Name, "peer-") }))
 	if err != nil || peerCount != storedPeerCount || onlineCount == 0 {
 		t.Fatalf("the root group has %d peers and %d observations of an online one (%v); expected %d and some", peerCount, onlineCount, err, storedPeerCount)
 	}

@@ -10,10 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/presence"
@@ -92,25 +90,14 @@ type Roster struct {
 }
 
 // Load builds a roster from the root group's records. getClock returns the directory's current clock.
-func Load(reader pebble.Reader, root catalog.RootState, getClock func() *wire.Clock, source Source) (*Roster, error) {
-	r := &Roster{source: source, distrustCounts: map[uint64]int{}, table: Table{
-		Population: policy.NewPopulation(ConvertSettings(root.Directory.Settings)),
-		indexes:    map[uint64]policy.PeerIndex{},
-	}}
-	if err := catalog.ScanPeers(reader, func(peerID uint64, spec *wire.PeerSpec) { r.putPeer(peerID, spec) }); err != nil {
-		return nil, err
-	}
-	err := catalog.ScanHistory(reader, func(observation *wire.Observation) {
-		r.advance(time.Duration(observation.PolicyMs) * time.Millisecond)
-		r.observeAll(observation.UnknownPeerIds, policy.Unknown)
-		r.observeAll(observation.OfflinePeerIds, policy.Offline)
-		r.observeAll(observation.OnlinePeerIds, policy.Online)
-	})
+func Load(history History, getClock func() *wire.Clock, source Source) (*Roster, error) {
+	r, err := history.replayObservations()
 	if err != nil {
 		return nil, err
 	}
+	r.source, r.distrustCounts = source, map[uint64]int{}
 	// Nobody observed the peers between the last observation and now.
-	r.advance(time.Duration(root.Meta.LastObservationMs) * time.Millisecond)
+	r.advance(time.Duration(history.Root.Meta.LastObservationMs) * time.Millisecond)
 	for index := range r.table.Peers {
 		r.table.Population.Observe(policy.PeerIndex(index), policy.Unknown, r.table.Now)
 	}
@@ -225,8 +212,7 @@ func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 	index, ok := r.table.indexes[peerID]
 	if !ok {
 		index = r.table.Population.AddPeer(convertSpec(spec))
-		r.table.indexes[peerID] = index
-		r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, Spec: spec, State: policy.StateUnknown})
+		r.addRow(peerID, index, spec)
 	}
 	peer := r.table.Peers[index]
 	if spec != nil && spec != peer.Spec && !proto.Equal(spec, peer.Spec) {
@@ -234,6 +220,11 @@ func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 		r.table.Population.UpdatePeer(index, convertSpec(spec))
 	}
 	return peer
+}
+
+func (r *Roster) addRow(peerID uint64, index policy.PeerIndex, spec *wire.PeerSpec) {
+	r.table.indexes[peerID] = index
+	r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, Spec: spec, State: policy.StateUnknown})
 }
 
 func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {

@@ -117,7 +117,7 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 		}
 		clock := &wire.Clock{RealMs: time.Now().UnixMilli(), Scale: float64(time.Hour / policyHour)}
 		root := catalog.RootState{Directory: &wire.Directory{Settings: s.settings}, Meta: &catalogpb.RootMeta{}}
-		s.roster, err = roster.Load(db, root, func() *wire.Clock { return clock }, s.mockNetwork)
+		s.roster, err = roster.Load(roster.History{Reader: db, Root: root}, func() *wire.Clock { return clock }, s.mockNetwork)
 		s.require(err)
 		go s.roster.Run(t.Context(), s.changedPeers)
 		s.createShard()
