@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/rand"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
@@ -63,9 +64,11 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 
 func (c *coordinator) leadShard(ctx context.Context, group *consensus.Group, current *loadedRoster) {
 	shard := wire.GetGroupShard(group.ID())
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
-		Settings: current.settings, Logger: c.config.Logger.With("shard", shard),
+		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

@@ -1,8 +1,5 @@
 package roster
 
-// IsDependable reports whether the peer is online and its copies may be counted on.
-func (p *Peer) IsDependable() bool { return p.IsOnline() && !p.Distrusted }
-
 // Distrust marks a peer that fails audits, for every shard that this coordinator leads, until each caller has called
 // its restore function once.
 func (r *Roster) Distrust(peerID uint64) (restore func()) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -77,12 +76,12 @@ func (m *maintenance) startAudits(ctx context.Context) {
 	if len(m.volumeList) == 0 {
 		return
 	}
-	volume := m.volumeList[rand.N(len(m.volumeList))].volume
-	if volume.Live.IsEmpty() || len(volume.Holders) == 0 || rand.N(volume.LiveBytes/volume.Live.Count()+1) > auditBytes {
+	volume := m.volumeList[m.random.IntN(len(m.volumeList))].volume
+	if volume.Live.IsEmpty() || len(volume.Holders) == 0 || m.random.Int64N(volume.LiveBytes/volume.Live.Count()+1) > auditBytes {
 		return
 	}
-	holder := &volume.Holders[rand.N(len(volume.Holders))]
-	m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, holder.PeerID}, sampleFiles(volume.ListCopies(holder), 1))
+	holder := &volume.Holders[m.random.IntN(len(volume.Holders))]
+	m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, holder.PeerID}, m.sampleFiles(volume.ListCopies(holder), 1))
 }
 
 func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {
@@ -92,10 +91,10 @@ func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, r
 	case !peer.IsOnline():
 		record.failingSince = time.Now()
 	case record.task.isReady():
-		for _, index := range rand.Perm(len(peer.volumes)) {
+		for _, index := range m.random.Perm(len(peer.volumes)) {
 			volume := peer.volumes[index].volume
 			if copies := volume.ListCopies(volume.FindPeer(peer.ID)); !copies.IsEmpty() {
-				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, sampleFiles(copies, 1))
+				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, m.sampleFiles(copies, 1))
 				return
 			}
 		}
@@ -185,15 +184,15 @@ func (m *maintenance) forgetAllAudits() {
 }
 
 // sampleFiles returns up to count random members of a set.
-func sampleFiles(files seqset.Set, count int) seqset.Set {
+func (l *Leader) sampleFiles(files seqset.Set, count int) seqset.Set {
 	generations := slices.Collect(files.All())
-	rand.Shuffle(len(generations), func(i, j int) { generations[i], generations[j] = generations[j], generations[i] })
+	l.random.Shuffle(len(generations), func(i, j int) { generations[i], generations[j] = generations[j], generations[i] })
 	return seqset.Of(generations[:min(count, len(generations))]...)
 }
 
 // verifyClaim reads back a sample of the live files that a peer lists although the catalog does not.
 func (l *Leader) verifyClaim(ctx context.Context, volume *catalog.Volume, peerID uint64, listed seqset.Set) error {
-	job := &copyJob{volumeID: volume.ID, files: sampleFiles(listed.Intersect(volume.Live), claimSampleSize), sourcePeerIDs: []uint64{peerID}}
+	job := &copyJob{volumeID: volume.ID, files: l.sampleFiles(listed.Intersect(volume.Live), claimSampleSize), sourcePeerIDs: []uint64{peerID}}
 	if err := l.runCopyJob(ctx, job); err != nil {
 		return fmt.Errorf("peer %016x lists files that it did not return: %w", peerID, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -103,7 +102,7 @@ func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume) []se
 	badCopies := make([]seqset.Set, len(volume.Holders))
 	var jobs errgroup.Group
 	for index, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); peer.IsOnline() {
+		if l.getClass(&holder).includes(classOnline) {
 			jobs.Go(func() error {
 				job := &copyJob{volumeID: volume.ID, files: volume.ListCopies(&holder), sourcePeerIDs: []uint64{holder.PeerID}}
 				err := l.runCopyJob(ctx, job)
@@ -127,10 +126,11 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) m
 		for index, holder := range volume.Holders {
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(badCopies[index])
 			withBadCopy = withBadCopy.Union(badCopies[index])
-			if peer.IsOnline() {
+			class := classifyHolder(&holder, peer)
+			if class.includes(classOnline) {
 				reachable.add(copies)
 			}
-			if !isCounted(&holder, peer) {
+			if !class.includes(classCounted) {
 				continue
 			}
 			counted.add(copies)
@@ -148,9 +148,4 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) m
 		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
 		wire.ProblemBadCopy:     withBadCopy,
 	}
-}
-
-// isCounted reports whether a holder's copies count toward the copy limit.
-func isCounted(holder *catalog.Holder, peer *roster.Peer) bool {
-	return peer.IsOnline() || holder.State == catalog.HolderActive && peer.State != policy.StateExpired
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -97,7 +96,7 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 
 // dropOneEmptyHolder stops when the volume changes, because a drop is valid for one version of it.
 func (l *Leader) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume, holders []*catalog.Holder) (err error) {
-	for _, index := range rand.Perm(len(holders)) {
+	for _, index := range l.random.Perm(len(holders)) {
 		if l.Shard.GetVolume(volume.ID) != volume {
 			break
 		}

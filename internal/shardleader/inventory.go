@@ -3,7 +3,6 @@ package shardleader
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -109,7 +108,7 @@ func (m *maintenance) startInventories(ctx context.Context) {
 				return
 			}
 			peer.isInventoried = true
-			peer.nextInventory = time.Now().Add(inventoryInterval/2 + rand.N(inventoryInterval))
+			peer.nextInventory = time.Now().Add(inventoryInterval/2 + time.Duration(m.random.Int64N(int64(inventoryInterval))))
 			m.markVolumesDirty(peer)
 		})
 	}

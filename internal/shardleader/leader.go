@@ -53,11 +53,14 @@ type Config struct {
 	Network  Network
 	Settings *wire.Settings
 	Logger   *slog.Logger
+	// Seed determines the random choices. It must be secret from peers, and differ between terms.
+	Seed [32]byte
 }
 
 // Leader serves one shard for one term.
 type Leader struct {
 	Config
+	random *rand.Rand
 	leases *leaseTable
 	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
 	growSemaphore chan struct{}
@@ -75,11 +78,11 @@ type Leader struct {
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
 func New(config Config) *Leader {
 	l := &Leader{
-		Config: config, leases: newLeaseTable(), growSemaphore: make(chan struct{}, 1),
+		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
 	l.Roster.Read(func(table *roster.Table) {
-		l.planner = policy.NewPlanner(table.Population, rand.Uint64(), int(l.Settings.ShardCount))
+		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
 	l.maintenance = newMaintenance(l)
 	return l
@@ -147,7 +150,7 @@ func (l *Leader) freeSlot(ctx context.Context, volume *catalog.Volume) error {
 	}
 	timeout := l.Settings.GetDepartureTimeout()
 	for _, holder := range volume.Holders {
-		if holder.State == catalog.HolderActive && l.Roster.GetPeer(holder.PeerID).State == policy.StateExpired &&
+		if l.getClass(&holder).includes(classExpirable) &&
 			l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout)) == nil {
 			return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE)
 		}

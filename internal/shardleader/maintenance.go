@@ -202,13 +202,13 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	}
 	m.totals.add(state, -1)
 	state.assessed = volume
-	state.reachable = m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsDependable() })
-	state.counted = m.countCopies(volume, isCounted)
+	state.reachable = countCopies(volume, m.getAssessedClass, classReachable)
+	state.counted = countCopies(volume, m.getAssessedClass, classCounted)
 	m.totals.add(state, 1)
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary.
 	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
-		if peer := m.peers[holder.PeerID]; !peer.IsPresumedReachable() || peer.Distrusted {
+		if !m.getAssessedClass(holder).includes(classExpected) {
 			return ""
 		}
 		return volume.ListCopies(holder).Union(holder.Owed)
@@ -216,9 +216,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	lacking := expected.listBelow(int(m.Settings.Floor))
 	belowFloor := lacking
 	if !lacking.IsEmpty() {
-		// A distrusted peer is a source too: whatever it returns is verified.
-		online := m.countCopies(volume, func(_ *catalog.Holder, peer *roster.Peer) bool { return peer.IsOnline() })
-		belowFloor = lacking.Intersect(online.listAtLeast(1))
+		belowFloor = lacking.Intersect(countCopies(volume, m.getAssessedClass, classOnline).listAtLeast(1))
 	}
 	if state.work == nil {
 		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() {
@@ -236,15 +234,6 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	if !work.repairing.IsEmpty() && work.repairing.Intersect(lacking).IsEmpty() {
 		work.transfer.cancel()
 	}
-}
-
-func (m *maintenance) countCopies(volume *catalog.Volume, isIncluded func(*catalog.Holder, *roster.Peer) bool) coverage {
-	return computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
-		if !isIncluded(holder, &m.peers[holder.PeerID].Peer) {
-			return ""
-		}
-		return volume.ListCopies(holder)
-	})
 }
 
 func (m *maintenance) addLoad(volume *catalog.Volume, sign int64) {

@@ -10,7 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 )
 
-// The seed fixes the operations and faults. The leader's own choices and the order of goroutines vary between runs.
+// The seed fixes the operations, the faults and the leaders' generators. The order of goroutines varies between runs.
 func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

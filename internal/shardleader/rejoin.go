@@ -72,25 +72,15 @@ func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (
 	if safe.Intersect(l.listSpreadFiles(volume, (*catalog.Holder).IsWritable)) == copies && holder.Corrupt.Subtract(online).IsEmpty() {
 		return copies.Union(holder.Corrupt), true
 	}
-	counted := computeCoverage(volume, func(other *catalog.Holder) seqset.Set {
-		if peer := l.Roster.GetPeer(other.PeerID); !isCounted(other, &peer) {
-			return ""
-		}
-		return volume.ListCopies(other)
-	})
+	counted := countCopies(volume, l.getClass, classCounted)
 	// Rejoining holders are reconciled one at a time, so two cannot each rely on the other's group.
 	spread := l.listSpreadFiles(volume, func(other *catalog.Holder) bool { return other.Placement != holder.Placement })
 	return safe.Intersect(spread).Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
 }
 
 // listOnlineCopies returns the files that an online, active holder has.
-func (l *Leader) listOnlineCopies(volume *catalog.Volume) (copies seqset.Set) {
-	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() {
-			copies = copies.Union(volume.ListCopies(&holder))
-		}
-	}
-	return copies
+func (l *Leader) listOnlineCopies(volume *catalog.Volume) seqset.Set {
+	return countCopies(volume, l.getClass, classReliable).listAtLeast(1)
 }
 
 // listSpreadFiles returns the files that the selected holders have in three churn groups, among the counted copies.
@@ -98,7 +88,7 @@ func (l *Leader) listSpreadFiles(volume *catalog.Volume, isSelected func(*catalo
 	copiesByGroup := groupCopies{}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
-			if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && !peer.Distrusted && isCounted(&holder, peer) {
+			if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && classifyHolder(&holder, peer).includes(classCounted|classTrusted) {
 				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
 			}
 		}
@@ -113,7 +103,7 @@ func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, ex
 	}
 	job := &copyJob{volumeID: volume.ID, files: files}
 	for _, holder := range volume.Holders {
-		if peer := l.Roster.GetPeer(holder.PeerID); holder.IsWritable() && peer.IsDependable() && holder.PeerID != excluded.PeerID {
+		if l.getClass(&holder).includes(classReliable) && holder.PeerID != excluded.PeerID {
 			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -76,9 +75,9 @@ type remainingHolder struct {
 // listRemainingHolders returns the holders that are presumed reachable, in random order.
 func (m *maintenance) listRemainingHolders(volume *catalog.Volume) (holders []remainingHolder) {
 	m.Roster.Read(func(table *roster.Table) {
-		for _, index := range rand.Perm(len(volume.Holders)) {
+		for _, index := range m.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
-			if peer := m.peers[holder.PeerID]; holder.IsWritable() && peer.IsPresumedReachable() && !m.isReleasing(peer, volume.ID) {
+			if peer := m.peers[holder.PeerID]; m.getAssessedClass(holder).includes(classWritable|classPresumed) && !m.isReleasing(peer, volume.ID) {
 				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
 			}
 		}

@@ -3,7 +3,6 @@ package shardleader
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -43,11 +42,11 @@ func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
 // because a source that never answers blocks the sources after it.
 func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) (peerIDs []uint64) {
 	var distrustedIDs []uint64
-	for _, index := range rand.Perm(len(volume.Holders)) {
+	for _, index := range m.random.Perm(len(volume.Holders)) {
 		holder := &volume.Holders[index]
-		switch peer := m.peers[holder.PeerID]; {
-		case holder.PeerID == destinationID || !peer.IsOnline() || volume.ListCopies(holder).Intersect(files).IsEmpty():
-		case peer.Distrusted:
+		switch class := m.getAssessedClass(holder); {
+		case holder.PeerID == destinationID || !class.includes(classOnline) || volume.ListCopies(holder).Intersect(files).IsEmpty():
+		case !class.includes(classTrusted):
 			distrustedIDs = append(distrustedIDs, holder.PeerID)
 		default:
 			peerIDs = append(peerIDs, holder.PeerID)
@@ -67,7 +66,7 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 	if !work.transfer.isReady() || time.Since(work.owedTime) < delay || m.isAtTaskLimit(taskCompletion) {
 		return
 	}
-	for _, index := range rand.Perm(len(volume.Holders)) {
+	for _, index := range m.random.Perm(len(volume.Holders)) {
 		holder := volume.Holders[index]
 		files := holder.Owed.Intersect(work.owed).Intersect(owed)
 		if files.IsEmpty() || !m.peers[holder.PeerID].IsOnline() {
@@ -132,7 +131,7 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 	hasDependableCopy := state.reachable.listAtLeast(1).Contains(weakest)
 	for _, holder := range volume.Holders {
 		peer := m.peers[holder.PeerID]
-		if holder.HasFile(weakest) && (!peer.Distrusted || !hasDependableCopy) {
+		if holder.HasFile(weakest) && (m.getAssessedClass(&holder).includes(classTrusted) || !hasDependableCopy) {
 			result.Holders = append(result.Holders, peer.Index)
 			continue
 		}

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -71,6 +72,7 @@ func (g *memoryGroup) View(visit func(pebble.Reader) error) error {
 
 // simulation runs the real leader, catalog, roster and policy against mock peers, on a fake clock.
 type simulation struct {
+	termCount int
 	*mockNetwork
 	t          *testing.T
 	db         *pebble.DB
@@ -143,7 +145,9 @@ func (s *simulation) createShard() {
 func (s *simulation) startLeader() {
 	leader := New(Config{
 		Group: s.group, Shard: s.group.shard, Roster: s.roster, Network: s.mockNetwork, Settings: s.settings, Logger: slog.New(slog.DiscardHandler),
+		Seed: sha256.Sum256(fmt.Append(nil, s.t.Name(), s.termCount)),
 	})
+	s.termCount++
 	s.leader.Store(leader)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	stopped := make(chan struct{})

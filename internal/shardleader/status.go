@@ -9,7 +9,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -101,20 +100,12 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 
 func describeCopy(table *roster.Table, holder *catalog.Holder) *wire.Copy {
 	peer := table.Find(holder.PeerID)
-	result := &wire.Copy{PeerId: peer.ID, PeerName: peer.Spec.GetName(), State: "departed"}
+	result := &wire.Copy{PeerId: peer.ID, PeerName: peer.Spec.GetName(), State: formatState(holder, classifyHolder(holder, peer))}
 	if result.PeerName == "" {
 		result.PeerName = fmt.Sprintf("%016x", peer.ID)
 	}
 	if peer.Index >= 0 {
 		result.ChurnGroup = table.Population.GetGroupName(peer.Index)
-	}
-	switch isExpired := holder.State == catalog.HolderExpired; {
-	case peer.IsOnline() && isExpired:
-		result.State = "rejoining"
-	case peer.IsOnline():
-		result.State = "online"
-	case isExpired || peer.State == policy.StateExpired:
-		result.State = "expired"
 	}
 	return result
 }

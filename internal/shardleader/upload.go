@@ -96,14 +96,14 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
 	plan := &uploadPlan{required: groupSpread}
 	candidates := slices.DeleteFunc(slices.Clone(l.Shard.GetVolume(file.VolumeId).Holders), func(holder catalog.Holder) bool {
-		return !holder.IsWritable() || table.Find(holder.PeerID).State == policy.StateExpired
+		return !classifyHolder(&holder, table.Find(holder.PeerID)).includes(classMember)
 	})
 	if !isKnown {
 		plan.required = getRequiredSpread(table)
 		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
 	candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
-		return !table.Find(holder.PeerID).IsDependable() || slices.Contains(failedPeerIDs, holder.PeerID)
+		return !classifyHolder(&holder, table.Find(holder.PeerID)).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
 	})
 	choose := func(isChosen func(hasCopy bool, factors policy.Factors) bool) {
 		candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
@@ -199,13 +199,14 @@ func (l *Leader) CommitUpload(ctx context.Context, request *wire.CommitUploadReq
 	l.plan(func(table *roster.Table) {
 		l.releaseVolume(volume.ID, request.FileId)
 		for _, holder := range volume.Holders {
-			switch peer := table.Find(holder.PeerID); {
-			case !holder.IsWritable() || peer.Index < 0:
+			peer := table.Find(holder.PeerID)
+			switch class := classifyHolder(&holder, peer); {
+			case !class.includes(classWritable) || peer.Index < 0:
 			case slices.Contains(request.Placements, holder.Placement):
 				factors = append(factors, table.Population.GetFactors(peer.Index))
-			case peer.IsOnline():
+			case class.includes(classOnline):
 				onlinePlacements = append(onlinePlacements, holder.Placement)
-			case peer.State != policy.StateExpired:
+			case class.includes(classMember):
 				offlinePlacements = append(offlinePlacements, holder.Placement)
 			}
 		}

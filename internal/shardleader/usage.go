@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/policy"
@@ -52,7 +51,7 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 	l.Roster.Read(func(table *roster.Table) { usage.PolicyMs = table.Now.Milliseconds() })
 	err = m.inspectState(ctx, func() {
 		if m.departures.incarnation == 0 {
-			m.departures.incarnation = rand.Uint64() | 1
+			m.departures.incarnation = m.random.Uint64() | 1
 		}
 		usage.Incarnation, usage.DepartedBytes = m.departures.incarnation, m.departures.bytes
 	})

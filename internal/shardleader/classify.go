@@ -1,0 +1,94 @@
+package shardleader
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+// holderClass is the set of purposes for which a holder counts. Which files it has is a separate question.
+type holderClass uint8
+
+const (
+	// classOnline holders serve reads. Distrusted ones are included, because whatever they return is verified.
+	classOnline holderClass = 1 << iota
+	// classTrusted holders do not fail audits.
+	classTrusted
+	// classPresumed holders are online, or cannot be observed.
+	classPresumed
+	// classCounted holders' copies count toward the copy limit.
+	classCounted
+	// classWritable holders have a slot, and are neither staged nor being dropped.
+	classWritable
+	// classExpirable holders have a slot that may be given away.
+	classExpirable
+
+	// classReachable copies count toward floor, and classExpected ones postpone a repair.
+	classReachable = classOnline | classTrusted
+	classExpected  = classPresumed | classTrusted
+	// classMember holders count toward target: each new file of the volume is written or owed to them.
+	classMember = classWritable | classCounted
+	// classReliable copies may justify the drop of another holder's.
+	classReliable = classWritable | classReachable
+)
+
+// classifyHolder is the one function that combines a holder's state in the catalog with its peer's state in the roster.
+func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClass) {
+	if peer.IsOnline() {
+		class |= classOnline | classCounted
+	}
+	if peer.IsPresumedReachable() {
+		class |= classPresumed
+	}
+	if !peer.Distrusted {
+		class |= classTrusted
+	}
+	if holder.IsWritable() {
+		class |= classWritable
+	}
+	switch {
+	case holder.State != catalog.HolderActive:
+	case peer.State == policy.StateExpired:
+		class |= classExpirable
+	default:
+		class |= classCounted
+	}
+	return class
+}
+
+func (c holderClass) includes(required holderClass) bool { return c&required == required }
+
+// getClass classifies a holder by the roster's current row.
+func (l *Leader) getClass(holder *catalog.Holder) holderClass {
+	peer := l.Roster.GetPeer(holder.PeerID)
+	return classifyHolder(holder, &peer)
+}
+
+// getAssessedClass classifies a holder by the last row that maintenance has taken in.
+func (m *maintenance) getAssessedClass(holder *catalog.Holder) holderClass {
+	return classifyHolder(holder, &m.peers[holder.PeerID].Peer)
+}
+
+// countCopies counts the copies of the holders whose class includes required.
+func countCopies(volume *catalog.Volume, getClass func(*catalog.Holder) holderClass, required holderClass) coverage {
+	return computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
+		if !getClass(holder).includes(required) {
+			return ""
+		}
+		return volume.ListCopies(holder)
+	})
+}
+
+// formatState returns the state that ListCopies reports.
+func formatState(holder *catalog.Holder, class holderClass) string {
+	switch {
+	case class.includes(classOnline) && holder.State == catalog.HolderExpired:
+		return "rejoining"
+	case class.includes(classOnline):
+		return "online"
+	case class.includes(classCounted):
+		return "departed"
+	}
+	return "expired"
+}

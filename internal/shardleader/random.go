@@ -1,0 +1,23 @@
+package shardleader
+
+import (
+	"math/rand/v2"
+	"sync"
+)
+
+// lockedSource makes a generator safe for concurrent use.
+type lockedSource struct {
+	mutex  sync.Mutex
+	source rand.Source
+}
+
+// newRandom returns a generator whose earlier values do not predict its later ones, as audits require.
+func newRandom(seed [32]byte) *rand.Rand {
+	return rand.New(&lockedSource{source: rand.NewChaCha8(seed)})
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.Uint64()
+}
