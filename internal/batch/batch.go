@@ -19,21 +19,29 @@ type Batcher[Key comparable, Value any] struct {
 	// A batch waits no longer for the call before it once it has MaxSize keys, or has waited for MaxDelay.
 	MaxSize  int
 	MaxDelay time.Duration
+	// GetMinSize, if set, is called for each new batch. A smaller batch is sent no sooner than MinInterval after the
+	// call before it began, which trades latency for fewer calls.
+	GetMinSize  func() int
+	MinInterval time.Duration
 
 	mutex sync.Mutex
-	// open accepts more keys. It is nil while callCount is 0.
+	// open accepts more keys.
 	open      *batch[Key, Value]
 	callCount int
 	// lastSize is the size of the latest batch, which predicts that of the next.
-	lastSize int
+	lastSize     int
+	lastCallTime time.Time
 }
 
 type batch[Key comparable, Value any] struct {
-	keys []Key
+	keys    []Key
+	minSize int
 	// values is set before done is closed.
 	values []Value
 	done   chan struct{}
-	timer  *time.Timer
+	// timer sends the batch. isLingering means that it is set for MinInterval, and not for MaxDelay.
+	timer       *time.Timer
+	isLingering bool
 }
 
 // Load returns the value of key. It returns false if the call fails or ctx ends.
@@ -53,18 +61,16 @@ func (b *Batcher[Key, Value]) addKey(key Key) (*batch[Key, Value], int) {
 	b.mutex.Lock()
 	if b.open == nil {
 		b.open = &batch[Key, Value]{keys: make([]Key, 0, b.lastSize+1), done: make(chan struct{})}
+		if b.GetMinSize != nil {
+			b.open.minSize = b.GetMinSize()
+		}
 	}
 	joined := b.open
 	index := slices.Index(joined.keys, key)
 	if index < 0 {
 		index, joined.keys = len(joined.keys), append(joined.keys, key)
 	}
-	var ready *batch[Key, Value]
-	if b.callCount == 0 || len(joined.keys) >= b.MaxSize {
-		ready = b.takeOpenBatch()
-	} else if joined.timer == nil {
-		joined.timer = time.AfterFunc(b.MaxDelay, func() { b.startOverdueBatch(joined) })
-	}
+	ready := b.takeReadyBatch()
 	b.mutex.Unlock()
 	if ready != nil {
 		b.Go(func() { b.runCalls(ready) })
@@ -72,39 +78,63 @@ func (b *Batcher[Key, Value]) addKey(key Key) (*batch[Key, Value], int) {
 	return joined, index
 }
 
-// takeOpenBatch closes the open batch and counts its call. It returns nil if there is none. The caller holds the mutex.
+// takeReadyBatch returns the open batch if it is to be sent now, and otherwise makes sure that its timer is set.
+// The caller holds the mutex.
+func (b *Batcher[Key, Value]) takeReadyBatch() *batch[Key, Value] {
+	switch open := b.open; {
+	case open == nil:
+	case len(open.keys) >= b.MaxSize, b.callCount == 0 && len(open.keys) >= open.minSize:
+		return b.takeOpenBatch()
+	case b.callCount == 0 && !open.isLingering:
+		delay := b.MinInterval - time.Since(b.lastCallTime)
+		if delay <= 0 {
+			return b.takeOpenBatch()
+		}
+		open.isLingering = true
+		b.setTimer(open, delay)
+	case open.timer == nil:
+		b.setTimer(open, b.MaxDelay)
+	}
+	return nil
+}
+
+// takeOpenBatch closes the open batch and counts its call. The caller holds the mutex.
 func (b *Batcher[Key, Value]) takeOpenBatch() *batch[Key, Value] {
 	taken := b.open
-	if taken != nil {
-		b.open, b.lastSize = nil, len(taken.keys)
-		b.callCount++
-		if taken.timer != nil {
-			taken.timer.Stop()
-		}
+	b.open, b.lastSize, b.lastCallTime = nil, len(taken.keys), time.Now()
+	b.callCount++
+	if taken.timer != nil {
+		taken.timer.Stop()
 	}
 	return taken
 }
 
-func (b *Batcher[Key, Value]) startOverdueBatch(overdue *batch[Key, Value]) {
-	b.mutex.Lock()
-	isOpen := b.open == overdue
-	if isOpen {
-		b.takeOpenBatch()
+func (b *Batcher[Key, Value]) setTimer(open *batch[Key, Value], delay time.Duration) {
+	if open.timer != nil {
+		open.timer.Reset(delay)
+		return
 	}
-	b.mutex.Unlock()
-	if isOpen {
-		b.Go(func() { b.runCalls(overdue) })
-	}
+	open.timer = time.AfterFunc(delay, func() {
+		b.mutex.Lock()
+		isOpen := b.open == open
+		if isOpen {
+			b.takeOpenBatch()
+		}
+		b.mutex.Unlock()
+		if isOpen {
+			b.Go(func() { b.runCalls(open) })
+		}
+	})
 }
 
-// runCalls sends current, and then each batch that has formed meanwhile.
+// runCalls sends current, and then each batch that is ready when the call before it ends.
 func (b *Batcher[Key, Value]) runCalls(current *batch[Key, Value]) {
 	for current != nil {
 		current.values = b.Call(current.keys)
 		close(current.done)
 		b.mutex.Lock()
 		b.callCount--
-		current = b.takeOpenBatch()
+		current = b.takeReadyBatch()
 		b.mutex.Unlock()
 	}
 }

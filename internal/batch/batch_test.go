@@ -11,7 +11,7 @@ import (
 )
 
 // recordCalls loads keys in order while each call takes callDuration, and returns the keys of each call.
-func recordCalls(t *testing.T, callDuration, arrivalInterval time.Duration, keys ...int) (calls [][]int) {
+func recordCalls(t *testing.T, callDuration, arrivalInterval time.Duration, minSize int, keys ...int) (calls [][]int) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var goroutines sync.WaitGroup
@@ -25,6 +25,7 @@ func recordCalls(t *testing.T, callDuration, arrivalInterval time.Duration, keys
 			}
 			return values
 		}}
+		batcher.GetMinSize, batcher.MinInterval = func() int { return minSize }, 10*time.Millisecond
 		for _, key := range keys {
 			goroutines.Go(func() {
 				if value, ok := batcher.Load(t.Context(), key); !ok || value != -key {
@@ -42,15 +43,18 @@ func recordCalls(t *testing.T, callDuration, arrivalInterval time.Duration, keys
 func TestKeysShareCalls(t *testing.T) {
 	for name, test := range map[string]struct {
 		callDuration, arrivalInterval time.Duration
+		minSize                       int
 		keys                          []int
 		expected                      [][]int
 	}{
-		"idle":                        {time.Millisecond, time.Second, []int{1, 2}, [][]int{{1}, {2}}},
-		"key of the call in progress": {time.Millisecond, 0, []int{1, 1, 2, 1}, [][]int{{1}, {1, 2}}},
-		"full batch":                  {time.Millisecond, 0, []int{1, 2, 3, 4, 5}, [][]int{{1}, {2, 3, 4}, {5}}},
-		"stalled call":                {time.Second, 20 * time.Millisecond, []int{1, 2, 3, 4}, [][]int{{1}, {2, 3}, {4}}},
+		"idle":                        {time.Millisecond, time.Second, 0, []int{1, 2}, [][]int{{1}, {2}}},
+		"key of the call in progress": {time.Millisecond, 0, 0, []int{1, 1, 2, 1}, [][]int{{1}, {1, 2}}},
+		"full batch":                  {time.Millisecond, 0, 0, []int{1, 2, 3, 4, 5}, [][]int{{1}, {2, 3, 4}, {5}}},
+		"stalled call":                {time.Second, 20 * time.Millisecond, 0, []int{1, 2, 3, 4}, [][]int{{1}, {2, 3}, {4}}},
+		"small batch that fills":      {time.Millisecond, 2 * time.Millisecond, 2, []int{1, 2, 3, 4, 5}, [][]int{{1}, {2, 3}, {4, 5}}},
+		"small batch at the interval": {time.Millisecond, 4 * time.Millisecond, 3, []int{1, 2, 3, 4}, [][]int{{1}, {2, 3}, {4}}},
 	} {
-		if calls := recordCalls(t, test.callDuration, test.arrivalInterval, test.keys...); !reflect.DeepEqual(calls, test.expected) {
+		if calls := recordCalls(t, test.callDuration, test.arrivalInterval, test.minSize, test.keys...); !reflect.DeepEqual(calls, test.expected) {
 			t.Errorf("%s: calls are %v; expected %v", name, calls, test.expected)
 		}
 	}

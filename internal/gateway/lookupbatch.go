@@ -12,6 +12,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+const (
+	// A call costs both sides more than 50 lookups in it. So a batch waits, up to minLookupInterval after the last
+	// call, until all open batches together would hold one read for each readsPerWaitingLookup that are fetching.
+	// By Little's law that adds an eighth to a read's time at most, and nothing on a quiet gateway.
+	minLookupInterval     = 2 * time.Millisecond
+	readsPerWaitingLookup = 4
+)
+
 // lookupBatcher merges the lookups for all shards that one coordinator is presumed to lead. It handles only the common
 // case, a file that exists while its shard's lease is valid; lookUpFile handles the rest.
 type lookupBatcher struct {
@@ -33,9 +41,17 @@ func (g *Gateway) getLookupBatcher(address string) *lookupBatcher {
 	if !ok {
 		b := &lookupBatcher{gateway: g}
 		b.Call, b.Go, b.MaxSize, b.MaxDelay = b.lookUpFiles, g.startGoroutine, wire.MaxLookupBatchSize, lookupHedgeDelay
+		b.GetMinSize, b.MinInterval = g.computeMinBatchSize, minLookupInterval
 		found, _ = g.lookupBatchers.LoadOrStore(address, b)
 	}
 	return found.(*lookupBatcher)
+}
+
+func (g *Gateway) computeMinBatchSize() int {
+	leaderCount := min(len(g.cluster.GetDirectory().GetCoordinatorAddresses()), len(*g.shards.Load()))
+	g.responses.mutex.Lock()
+	defer g.responses.mutex.Unlock()
+	return 1 + len(g.responses.entries)/(readsPerWaitingLookup*max(leaderCount, 1))
 }
 
 // lookUpFiles asks the leader, and if that is late the other replicas too. It returns nil for each file without a
