@@ -1,0 +1,204 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// logHook runs action before the operator continues from a log line that contains text.
+type logHook struct {
+	text   string
+	action func()
+}
+
+func (h *logHook) Write(line []byte) (int, error) {
+	if h.action != nil && bytes.Contains(line, []byte(h.text)) {
+		h.action()
+		h.action = nil
+	}
+	return len(line), nil
+}
+
+func (c *testCluster) openSession(hook *logHook) *operator.Session {
+	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.t)
+	session := operator.NewSession(clusterFile, waitTimeout, slog.New(slog.NewTextHandler(hook, nil)))
+	c.t.Cleanup(session.Close)
+	return session
+}
+
+// startBackedUpCluster returns a cluster of two shards with one file, and the path of its backup.
+func startBackedUpCluster(t *testing.T, coordinatorCount int) (*testCluster, testFile, string) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target, options.CoordinatorCount = localcluster.GeneratePeers(3), 3, coordinatorCount
+	})
+	file, path := cluster.uploadToAll(makeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	return cluster, file, path
+}
+
+func TestRestoreDryRunVerifiesAndChangesNothing(t *testing.T) {
+	cluster, file, path := startBackedUpCluster(t, 1)
+	clusterFile := mustSucceed(os.ReadFile(cluster.Manifest().ClusterFile))(t)
+	cluster.forNodes(cluster.WipeNode, cluster.listNodes(localcluster.RoleCoordinator)...)
+	otherAddress := strings.TrimPrefix(cluster.Manifest().Gateways[0], "http://")
+	var result struct {
+		Backup   operator.BackupSummary
+		Restored *bool
+	}
+	cluster.runOperatorCommand(cliutil.ExitSuccess, &result, "restore", "--dry-run", path, "--coordinators", otherAddress)
+	if result.Restored == nil || *result.Restored || result.Backup.ShardCount != 2 {
+		t.Errorf("the result is %+v; expected 2 shards that were not restored", result)
+	}
+	if !bytes.Equal(mustSucceed(os.ReadFile(cluster.Manifest().ClusterFile))(t), clusterFile) {
+		t.Error("the dry run changed the cluster file")
+	}
+	content := mustSucceed(os.ReadFile(path))(t)
+	cluster.require(os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
+	cluster.runOperatorCommand(cliutil.ExitCorrupt, nil, "restore", "--dry-run", path+".truncated")
+
+	// A restore is refused unless the coordinators are still empty.
+	cluster.destroyCoordinators()
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--dry-run", path)
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.waitUntilReadable(file)
+}
+
+func TestInterruptedBackupKeepsEarlierBackup(t *testing.T) {
+	cluster, _, path := startBackedUpCluster(t, 1)
+	earlier, coordinators := mustSucceed(os.ReadFile(path))(t), cluster.listNodes(localcluster.RoleCoordinator)
+	cluster.uploadToAll(makeContent(1000))
+	for _, fault := range []string{"cancellation", "coordinator restart"} {
+		ctx, cancel := context.WithCancel(t.Context())
+		hook := &logHook{"group saved", cancel}
+		if fault == "coordinator restart" {
+			hook.action = func() {
+				cluster.forNodes(cluster.KillNode, coordinators...)
+				cluster.forNodes(cluster.StartNode, coordinators...)
+			}
+		}
+		_, err := cluster.openSession(hook).Backup(ctx, path)
+		if cancel(); err == nil || !strings.Contains(err.Error(), "run backup again") {
+			t.Errorf("after a %s, Backup returned %v; expected the advice to run it again", fault, err)
+		}
+		entries := mustSucceed(os.ReadDir(filepath.Dir(path)))(t)
+		if len(entries) != 1 || !bytes.Equal(mustSucceed(os.ReadFile(path))(t), earlier) {
+			t.Fatalf("after a %s, the directory has %v; expected only the unchanged earlier backup", fault, entries)
+		}
+	}
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+}
+
+// Each case follows the advice of its error.
+func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
+	const repeatAdvice, emptyAdvice = "restore can be run again", "empty the coordinators' data directories"
+	for name, test := range map[string]struct {
+		logText, advice string
+		isCancelled     bool
+	}{
+		"cancelled while sending":  {`"group sent" group=0`, repeatAdvice, true},
+		"crash while sending":      {`"group sent" group=0`, repeatAdvice, false},
+		"crash before replicas":    {`"group sent" group=2`, emptyAdvice, false},
+		"cancelled after replicas": {"replicas created", emptyAdvice, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, file, path := startBackedUpCluster(t, 3)
+			cluster.destroyCoordinators()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			hook, crashed := &logHook{test.logText, cancel}, cluster.listNodes(localcluster.RoleCoordinator)[0]
+			if !test.isCancelled {
+				hook.action = func() { cluster.forNodes(cluster.KillNode, crashed) }
+			}
+			session := cluster.openSession(hook)
+			backup := mustSucceed(operator.OpenBackup(path, session.ClusterFile.Key))(t)
+			defer backup.Close()
+			directory := mustSucceed(backup.MakeDirectory(session.ClusterFile.CoordinatorAddresses, func(*wire.Settings) error { return nil }))(t)
+			if err := session.Restore(ctx, directory, backup, time.Minute); err == nil || !strings.Contains(err.Error(), test.advice) {
+				t.Fatalf("Restore returned %v; expected the advice %q", err, test.advice)
+			}
+			if !test.isCancelled {
+				cluster.forNodes(cluster.StartNode, crashed)
+			}
+			if test.advice == emptyAdvice {
+				cluster.runOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
+				cluster.destroyCoordinators()
+			}
+			cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+			cluster.waitForPeersOnline(3)
+			cluster.waitForHolders(file, "online", 3)
+			cluster.waitUntilReadable(file, cluster.uploadToAll(makeContent(1000)))
+		})
+	}
+}
+
+func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
+	d, original := startDeployment(t, 1)
+	files, added := []testFile{d.upload(makeContent(1000))}, d.startCoordinator(d.selectAddress())
+	d.waitUntil(func() error {
+		// The command is refused until the new coordinator answers.
+		err := tryOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], added, "--wait=1ns")
+		if err == nil {
+			t.Fatal("the change finished within --wait")
+		} else if strings.Contains(err.Error(), "the change continues") {
+			return nil
+		}
+		return err
+	})
+	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], added)
+	d.killProcess(original[0])
+	d.waitForCoordinators(d.clusterFile, 1)
+	d.requireServing(files)
+}
+
+func TestRecoverReportsWhatItCannotRecord(t *testing.T) {
+	cluster, _, path := startBackedUpCluster(t, 1)
+	later := cluster.uploadToAll(makeContent(2 << 20))
+	cluster.destroyCoordinators()
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.waitForPeersOnline(3)
+	cluster.uploadToAll(later.content)
+	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0); report.DuplicateFiles != 1 {
+		t.Errorf("recover reported %+v; expected 1 duplicate file", report)
+	}
+
+	// With one shard instead of two, the files of the second shard's volumes have no shard.
+	for isInSecondShard := false; !isInSecondShard; {
+		isInSecondShard = wire.GetFileShard([32]byte(cluster.decodeFileID(cluster.uploadToAll(makeContent(1000)))), 2) == 1
+	}
+	cluster.destroyCoordinators()
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards=1", "--target=3", "--heartbeat-interval=1s")
+	cluster.replacePeer(cluster.listNodes(localcluster.RolePeer)[0], newUnlistingMux())
+	cluster.waitUntil(func() error {
+		var report operator.RecoveryReport
+		err := tryOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover")
+		if err == nil && (report.WrongShardFiles == 0 || report.PeersFailed != 1) {
+			return fmt.Errorf("recover reported %+v; expected files of a wrong shard and 1 failed peer", report)
+		}
+		return err
+	})
+}
+
+// newUnlistingMux is a mock peer whose listing of volumes fails.
+func newUnlistingMux() *link.Mux {
+	mux := (&lyingPeer{}).newMux()
+	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
+		return nil, link.Errorf(link.CodeInternal, "injected failure")
+	})
+	return mux
+}

@@ -1,0 +1,124 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+// uploadParts returns the request that completes an upload of the parts.
+func (c *s3Cluster) uploadParts(key string, parts ...[]byte) *s3.CompleteMultipartUploadInput {
+	c.t.Helper()
+	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(c.t.Context(), &s3.CreateMultipartUploadInput{Bucket: s3Bucket, Key: &key}))(c.t).UploadId
+	input := &s3.CompleteMultipartUploadInput{Bucket: s3Bucket, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{}}
+	for index, content := range parts {
+		number := new(int32(index + 1))
+		part := mustSucceed(c.clients[0].UploadPart(c.t.Context(), &s3.UploadPartInput{
+			Bucket: s3Bucket, Key: &key, UploadId: uploadID, PartNumber: number, Body: bytes.NewReader(content),
+		}))(c.t)
+		input.MultipartUpload.Parts = append(input.MultipartUpload.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	return input
+}
+
+func startSmallS3Cluster(t *testing.T) *s3Cluster {
+	return startS3Cluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
+}
+
+func TestS3PartBelowMinimumSizeIsRefusedUnlessLast(t *testing.T) {
+	c, content := startSmallS3Cluster(t), makeContent(5<<20)
+	input := c.uploadParts("video", content[1:], content, content[:1])
+	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].CompleteMultipartUpload(t.Context(), input)), "EntityTooSmall")
+	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].GetObject(t.Context(), &s3.GetObjectInput{Bucket: s3Bucket, Key: input.Key})), "NoSuchKey")
+	// The refusal keeps the upload and its parts.
+	input.MultipartUpload.Parts = input.MultipartUpload.Parts[1:]
+	mustSucceed(c.clients[1].CompleteMultipartUpload(t.Context(), input))(t)
+	c.expectObject("video", slices.Concat(content, content[:1]))
+}
+
+func TestS3VersioningIsAlwaysOff(t *testing.T) {
+	c, ctx := startSmallS3Cluster(t), t.Context()
+	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: s3Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})), "NotImplemented")
+	expectS3Value(t, "status", mustSucceed(c.clients[1].GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: s3Bucket}))(t).Status, "")
+	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: new("absent")})), "NoSuchBucket")
+}
+
+// The completion reads its part to verify a checksum, which the peers' uplinks stretch to at least seven seconds.
+func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
+	const peerCount, uplinkBytesPerSecond = 3, 100_000
+	for name, expectedCode := range map[string]string{"success": fmt.Sprint(nil), "failure": "BadDigest"} {
+		t.Run(name, func(t *testing.T) {
+			c := startS3Cluster(t, func(options *localcluster.Options) {
+				options.Peers, options.Settings.Target = localcluster.GeneratePeers(peerCount), peerCount
+				for _, peer := range options.Peers {
+					peer.Spec.UplinkBytesPerSecond = uplinkBytesPerSecond
+				}
+			})
+			content := makeContent(7 * peerCount * uplinkBytesPerSecond)
+			input, checksum := c.uploadParts("video", content), crc32.ChecksumIEEE(content)
+			if name == "failure" {
+				checksum++
+			}
+			input.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum)))
+			var status int
+			var body []byte
+			recordResponse := smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+				response := mustSucceed(http.DefaultClient.Do(request))(t)
+				defer response.Body.Close()
+				status, body = response.StatusCode, mustSucceed(io.ReadAll(response.Body))(t)
+				response.Body = io.NopCloser(bytes.NewReader(body))
+				return response, nil
+			})
+			code := getS3ErrorCode(c.clients[0].CompleteMultipartUpload(t.Context(), input, func(options *s3.Options) { options.HTTPClient = recordResponse }))
+			if _, rest, _ := strings.Cut(string(body), "?>\n"); status != http.StatusOK || !strings.HasPrefix(rest, " ") || code != expectedCode {
+				t.Fatalf("status is %d, the error %s and the body %q; expected 200, %s and white space before the element", status, code, body, expectedCode)
+			}
+			_, err := c.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: s3Bucket, Key: input.Key})
+			expectS3Value(t, "the object's existence", err == nil, name == "success")
+		})
+	}
+}
+
+func TestPeersStoreNoNames(t *testing.T) {
+	c := startSmallS3Cluster(t)
+	const key, contentType = "letters/confidential-key", "text/confidential-type"
+	c.putObject(key, contentType, makeContent(1000))
+	c.Stop()
+	countFiles := func(role, text string) (count int) {
+		for _, name := range c.listNodes(role) {
+			c.require(filepath.WalkDir(c.getDataDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && entry.Type().IsRegular() && strings.Contains(path+string(mustSucceed(os.ReadFile(path))(t)), text) {
+					count++
+				}
+				return err
+			}))
+		}
+		return count
+	}
+	if countFiles(localcluster.RoleCoordinator, key) == 0 {
+		t.Fatal("the search does not find the key on the coordinator's disk")
+	}
+	for _, text := range []string{*s3Bucket, key, contentType} {
+		expectS3Value(t, "the number of peers' files with "+text, countFiles(localcluster.RolePeer, text), 0)
+	}
+}
