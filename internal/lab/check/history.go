@@ -53,9 +53,13 @@ const (
 	MethodGet
 	MethodRange
 	MethodHead
+	// MethodList is what a listing showed of one key.
+	MethodList
 )
 
-func (m Method) String() string { return [...]string{"put", "delete", "get", "range", "head"}[m] }
+func (m Method) String() string {
+	return [...]string{"put", "delete", "get", "range", "head", "list"}[m]
+}
 
 // Values of Operation.Status without an HTTP answer.
 const (
@@ -118,6 +122,8 @@ type Settings struct {
 	Spare            int           `json:"spare"`
 	Floor            int           `json:"floor"`
 	DepartureTimeout time.Duration `json:"departure_timeout_ns"`
+	// Quorum is the number of coordinators that a commit needs. Zero stands for any one.
+	Quorum int `json:"quorum"`
 }
 
 // History is a record of a run, or a part of one. A history file is a gob stream of parts.
@@ -128,6 +134,7 @@ type History struct {
 	Peers          map[string]Peer
 	Operations     []Operation
 	NameOperations []NameOperation
+	S3Operations   []S3Operation
 	Samples        []Sample
 	Listings       []Listing
 	Faults         []Fault
@@ -145,6 +152,7 @@ func (h *History) merge(part *History) {
 	}
 	h.Operations = append(h.Operations, part.Operations...)
 	h.NameOperations = append(h.NameOperations, part.NameOperations...)
+	h.S3Operations = append(h.S3Operations, part.S3Operations...)
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Listings = append(h.Listings, part.Listings...)
 	h.Faults = append(h.Faults, part.Faults...)

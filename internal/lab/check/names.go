@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
@@ -31,14 +32,40 @@ type NameOperation struct {
 	// Value is the content that was written or read. It is empty for a delete and for an absent object.
 	Value   string
 	IsAudit bool
+	// IsMultipart marks a put that is the completion of a multipart upload.
+	IsMultipart bool
+}
+
+func (o NameOperation) isRead() bool { return o.Method >= MethodGet }
+
+func (o NameOperation) describeMethod() string {
+	if o.IsMultipart {
+		return "completion"
+	}
+	return o.Method.String()
 }
 
 func (o NameOperation) isAnswered() bool {
 	return isSuccess(o.Status) || o.Status == http.StatusNotFound
 }
 
+func (w *Workload) getBucketName() string { return fmt.Sprint("check-", w.options.Seed) }
+
 func (w *Workload) getBucketURL(gatewayIndex int) string {
-	return fmt.Sprintf("%s/v1/buckets/check-%d", w.options.Gateways[gatewayIndex], w.options.Seed)
+	return w.options.Gateways[gatewayIndex] + "/v1/buckets/" + w.getBucketName()
+}
+
+// formatKey returns keys that sort by index.
+func (w *Workload) formatKey(keyIndex int64) string {
+	return fmt.Sprintf("%d-%08d", w.options.Seed, keyIndex)
+}
+
+func (w *Workload) drawUniqueValue(random *rand.Rand) string {
+	return fmt.Sprintf("%d-%016x", w.options.Seed, random.Uint64())
+}
+
+func (w *Workload) recordNameOperation(operation NameOperation) {
+	w.recorder.record(func(h *History) { h.NameOperations = append(h.NameOperations, operation) })
 }
 
 // createBucket retries until the bucket exists or ctx ends.
@@ -61,7 +88,7 @@ func (w *Workload) useName(random *rand.Rand, gatewayIndex int) int {
 	keyIndex, operation := keyCount-1-random.Int64N(writtenKeyCount), NameOperation{Method: MethodGet}
 	switch draw := random.IntN(100); {
 	case draw < 25:
-		operation.Method, operation.Value = MethodPut, fmt.Sprintf("%d-%016x", w.options.Seed, random.Uint64())
+		operation.Method, operation.Value = MethodPut, w.drawUniqueValue(random)
 	case draw < 40:
 		// Several keys share this content, so one releases a file that others need.
 		operation.Method, operation.Value = MethodPut, fmt.Sprintf("%d-shared-%d", w.options.Seed, keyCount/writtenKeyCount)
@@ -75,17 +102,20 @@ func (w *Workload) useName(random *rand.Rand, gatewayIndex int) int {
 
 func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, gatewayIndex int) int {
 	method := map[Method]string{MethodPut: http.MethodPut, MethodDelete: http.MethodDelete, MethodGet: http.MethodGet}[operation.Method]
-	operation.Key, operation.Start = fmt.Sprintf("%d-%d", w.options.Seed, keyIndex), getTime()
+	if operation.Method == MethodPut {
+		w.registerValue(operation.Value, false, []byte(operation.Value))
+	}
+	operation.Key, operation.Start = w.formatKey(keyIndex), getTime()
 	response, answer, err := w.exchange(method, w.getBucketURL(gatewayIndex)+"/objects/"+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // exchange closes it.
 	if operation.End = getTime(); response == nil && isDialError(err) {
 		return statusNotSent
 	}
 	if err == nil {
 		if operation.Status = response.StatusCode; operation.Method == MethodGet && isSuccess(operation.Status) {
-			operation.Value = string(answer)
+			operation.Value = w.decodeValue(answer)
 		}
 	}
-	w.recorder.record(func(h *History) { h.NameOperations = append(h.NameOperations, operation) })
+	w.recordNameOperation(operation)
 	return operation.Status
 }
 
@@ -94,7 +124,7 @@ var registerModel = porcupine.Model{
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
 		operation := input.(NameOperation)
-		if operation.Method == MethodGet {
+		if operation.isRead() {
 			return operation.Value == state, state
 		}
 		return operation.Status != http.StatusNotFound, operation.Value
@@ -107,7 +137,7 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 	operationsByKey, alteredPeers := map[string][]NameOperation{}, map[string]bool{}
 	for _, operation := range operations {
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
-		v.report.Answers["named "+operation.Method.String()+" "+describeStatus(operation.Status)]++
+		v.report.Answers["named "+operation.describeMethod()+" "+describeStatus(operation.Status)]++
 	}
 	for peer := range v.peers {
 		if v.hasFault(peer, altersDisk, minTime, maxTime) {
@@ -133,14 +163,14 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 func convertNameOperations(history []NameOperation, clockError time.Duration) (converted []porcupine.Operation) {
 	readValues := map[string]bool{}
 	for _, operation := range history {
-		if operation.Method == MethodGet && operation.isAnswered() {
+		if operation.isRead() && operation.isAnswered() {
 			readValues[operation.Value] = true
 		}
 	}
 	for _, operation := range history {
 		end := operation.End + clockError
 		if !operation.isAnswered() {
-			if end = maxTime; operation.Method == MethodGet || !readValues[operation.Value] {
+			if end = maxTime; operation.isRead() || !readValues[operation.Value] {
 				continue
 			}
 		}
@@ -151,7 +181,7 @@ func convertNameOperations(history []NameOperation, clockError time.Duration) (c
 
 func (v *verifier) describeNameOperations(history []NameOperation) (text string) {
 	for _, o := range history {
-		text += fmt.Sprintf(" %v %q from %.3f to %.3f s, status %d;", o.Method, o.Value, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status)
+		text += fmt.Sprintf(" %v %q from %.3f to %.3f s, status %d;", o.describeMethod(), o.Value, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status)
 	}
 	return text
 }

@@ -24,7 +24,7 @@ func TestShortRun(t *testing.T) {
 	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 6, 10*time.Second, 300, 40
 	options.RecoveryTime, options.ConvergenceTimeout = 30*time.Second, 3*time.Minute
 	report := runBuild(t, options)
-	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder} {
+	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
 		if report.Checks[rule] == 0 {
 			t.Errorf("rule %s never applied", rule)
 		}
@@ -85,6 +85,15 @@ var plantedBugs = []struct {
 	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, 5, "kill:all-coordinators", []SourceEdit{
 		{"internal/names/names.go", "{ChangeName: change}})", "{ChangeName: change}})\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+	}},
+	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, "partition:leader-link", []SourceEdit{
+		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
+	}},
+	{"PageRepeatsKey", RuleListing, 5, "kill:peers", []SourceEdit{
+		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
+	}},
+	{"AbortKeepsUpload", RuleMultipart, 5, "kill:peers", []SourceEdit{
+		{"internal/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
 	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, "kill:peers", []SourceEdit{
 		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},

@@ -16,7 +16,7 @@ import (
 const (
 	requestTimeout  = 40 * time.Second
 	maxMessageBytes = 300
-	maxAnswerBytes  = 2 * maxFileBytes
+	maxAnswerBytes  = 2 * largePartBytes
 )
 
 // file is content that the workload uses.
@@ -68,7 +68,7 @@ func (w *Workload) send(r request) int {
 		method = http.MethodHead
 	case MethodRange:
 		byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.offset+r.length-1)
-	case MethodGet:
+	case MethodGet, MethodList:
 	}
 	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
 	response, answer, err := w.exchange(method, url, byteRange, body) //nolint:bodyclose // exchange closes it.
@@ -123,7 +123,7 @@ func describeMismatch(r request, response *http.Response, answer []byte) string 
 	case MethodRange:
 		expectedStatus, expectedRange = http.StatusPartialContent, fmt.Sprintf("bytes %d-%d/%d", r.offset, r.offset+r.length-1, len(expected))
 		expected = expected[r.offset : r.offset+r.length]
-	case MethodGet, MethodHead:
+	case MethodGet, MethodHead, MethodList:
 	}
 	switch {
 	case response.StatusCode != expectedStatus || response.Header.Get("Content-Range") != expectedRange:

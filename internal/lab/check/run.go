@@ -146,7 +146,8 @@ func (t *testbed) exercise(ctx context.Context, seed uint64, historyDirectory st
 		return nil, err
 	}
 	workload := NewWorkload(t.recorder, WorkloadOptions{
-		Gateways: manifest.Gateways, Token: manifest.Token, Key: clusterFile.Key, Seed: seed, ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate,
+		Gateways: manifest.Gateways, Token: manifest.Token, S3: manifest.S3, Key: clusterFile.Key, Seed: seed,
+		ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate,
 	})
 	var observers, clients sync.WaitGroup
 	observerContext, stopObservers := context.WithCancel(ctx)

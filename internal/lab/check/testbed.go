@@ -69,8 +69,9 @@ func startTestbed(ctx context.Context, options *Options, selected shape, directo
 		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
 	}
 	t.network = newNetwork(t.listProcesses, recorder.recordFault)
-	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	settings := localcluster.NewDefaultSettings(t.coordinatorCount)
+	t.Quorum = int(settings.ReplicaCount)/2 + 1
+	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	settings.Target, settings.Spare, settings.Floor = uint32(t.Target), uint32(t.Spare), uint32(t.Floor)
 	settings.DepartureTimeoutMs, settings.HeartbeatIntervalMs = t.DepartureTimeout.Milliseconds(), heartbeatInterval.Milliseconds()
 	settings.ShardCount, settings.MaxVolumeBytes = shardCount, maxVolumeBytes

@@ -70,6 +70,8 @@ type timeline struct {
 	faults   []Fault
 	gateways []string
 	peers    map[string]Peer
+	// quorum is the number of coordinators that a commit needs.
+	quorum int
 	// recoveryTime is how long after a fault's end its nodes may still be reconnecting.
 	recoveryTime time.Duration
 }
@@ -100,11 +102,22 @@ func (t *timeline) isCoordinator(node string) bool {
 	return !t.isPeer(node) && !slices.Contains(t.gateways, node)
 }
 
-// mayLookOffline reports whether a fault can make the peer offline for a shard's leader. A partition with peers on both
-// sides can do so to either side. A fault of servers alone cannot.
+// mayLookOffline reports whether a fault can make the peer offline for a shard's leader that can commit. A partition does
+// so to the peers outside its nodes if those include a peer, a gateway and a quorum. A fault of servers alone cannot.
 func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 	effects := faultEffects[f.Kind]
-	isSplit := effects&cutsLinks != 0 && slices.ContainsFunc(f.Nodes, t.isPeer) && slices.ContainsFunc(f.Nodes, t.isServer)
+	var peerCount, gatewayCount, coordinatorCount int
+	for _, node := range f.Nodes {
+		switch {
+		case t.isPeer(node):
+			peerCount++
+		case t.isCoordinator(node):
+			coordinatorCount++
+		default:
+			gatewayCount++
+		}
+	}
+	isSplit := effects&cutsLinks != 0 && peerCount > 0 && gatewayCount > 0 && coordinatorCount >= t.quorum
 	return effects&anyOutage != 0 && (f.affects(peer) || isSplit)
 }
 

@@ -23,6 +23,8 @@ const (
 	RulePhantomCopy     = "phantom-copy"
 	RuleConvergence     = "convergence"
 	RuleNameOrder       = "name-order"
+	RuleListing         = "listing"
+	RuleMultipart       = "multipart"
 	RuleCrash           = "crash"
 )
 
@@ -102,7 +104,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	slices.SortFunc(history.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	v := &verifier{
-		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, recoveryTime: options.RecoveryTime},
+		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, quorum: max(1, settings.Quorum), recoveryTime: options.RecoveryTime},
 		disks:    newDisks(history.Samples, options.ClockError),
 		settings: *settings, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
 	}
@@ -127,6 +129,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	v.checkFinalUploads(history.Operations)
 	v.checkNames(history.NameOperations, options.ClockError)
+	v.checkS3Operations(history.S3Operations)
 	return v.report, nil
 }
 

@@ -163,7 +163,11 @@ func (v *verifier) checkFloor(f *fileHistory) {
 	put := f.puts[0]
 	copyCount := 0
 	for _, s := range f.spans {
-		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) || v.mayBeReindexed(f, s) {
+		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
+			continue
+		}
+		if v.mayBeReindexed(f, s) {
+			v.report.Paths["copies that reappeared on rotten disks"]++
 			continue
 		}
 		if copyCount++; copyCount <= v.settings.Target {
@@ -201,10 +205,15 @@ func (v *verifier) checkFloor(f *fileHistory) {
 }
 
 // mayBeReindexed reports whether a copy can be one that bit rot hid, until its peer rewrote the index from memory.
+// A disk that was emptied meanwhile has nothing to index.
 func (v *verifier) mayBeReindexed(f *fileHistory, s *span) bool {
-	return slices.ContainsFunc(f.spans, func(earlier *span) bool {
-		return earlier.peer == s.peer && earlier.notAfter <= s.from && v.hadBitRot(s.peer, earlier.until, earlier.notAfter)
-	})
+	for _, previous := range slices.Backward(f.spans) {
+		if previous.peer == s.peer && previous.notAfter <= s.from {
+			isEmptied := func(fault *Fault) bool { return fault.Kind == faultEmptyDisk && fault.affects(s.peer) }
+			return v.hadBitRot(s.peer, previous.until, previous.notAfter) && !v.findFault(altersDisk, previous.notAfter, s.notBefore, isEmptied)
+		}
+	}
+	return false
 }
 
 func (v *verifier) hadBitRot(peer string, start, end Time) bool {
@@ -220,7 +229,10 @@ func (v *verifier) wasServing(s *span, start, end Time) bool {
 // mayBeInitial reports whether a copy can stem from the upload: it appeared then, or once its peer and the servers had
 // recovered from the faults that the upload met.
 func (v *verifier) mayBeInitial(s *span, put interval) bool {
-	end := put.end + v.recoveryTime
+	end := put.end
+	if !v.isQuiet(put.start, put.end) {
+		end += v.recoveryTime
+	}
 	for _, fault := range v.faults {
 		if fault.Start <= end && (v.mayLookOffline(s.peer, &fault) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
 			end = max(end, fault.End+v.recoveryTime)

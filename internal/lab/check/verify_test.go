@@ -17,8 +17,8 @@ const testFile FileKey = 7
 // script builds a history of one file, with times in seconds. Peers p0 to p5 are in six groups, and p6 is in p0's.
 type script struct {
 	History
-	// copies maps a peer to the period in which its disk has the file.
-	copies map[string][2]float64
+	// copies maps a peer to the period in which its disk has the file, and gaps to a part of it in which it does not.
+	copies, gaps map[string][2]float64
 }
 
 func convertSeconds(seconds float64) Time { return Time(seconds * float64(time.Second)) }
@@ -42,8 +42,8 @@ func (s *script) setCopies(start, end float64, peers ...string) {
 
 // newScript stores the file on p0, p1 and p2 at 10 s.
 func newScript() *script {
-	s := &script{copies: map[string][2]float64{}, History: History{
-		Settings: &Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 20 * time.Second},
+	s := &script{copies: map[string][2]float64{}, gaps: map[string][2]float64{}, History: History{
+		Settings: &Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 20 * time.Second, Quorum: 2},
 		Gateways: []string{"g0", "g1"}, Peers: map[string]Peer{},
 	}}
 	for index := range 7 {
@@ -58,7 +58,7 @@ func (s *script) takeSamples() {
 	for peer := range s.Peers {
 		for at := 0.0; at < 100; at += 0.25 {
 			sample := Sample{Peer: peer, Start: convertSeconds(at), End: convertSeconds(at + 0.01), IsFull: true}
-			if period := s.copies[peer]; period[0] < at && at < period[1] {
+			if period, gap := s.copies[peer], s.gaps[peer]; period[0] < at && at < period[1] && (at < gap[0] || gap[1] < at) {
 				sample.Added = []FileKey{testFile}
 			}
 			s.Samples = append(s.Samples, sample)
@@ -80,6 +80,28 @@ func TestRules(t *testing.T) {
 		s.setCopies(22, 999, "p3")
 		s.setCopies(45, 999, "p4")
 		s.setCopies(10, dropTime, "p0")
+	}
+	// p6 receives a copy while p0 to p2 are on the other side of a partition.
+	copyDuringPartition := func(s *script, servers ...string) {
+		s.addFault(faultPartition, 25, 35, append(servers, "p5", "p6")...)
+		s.setCopies(30, 999, "p6")
+	}
+	copyAfterSlowUpload := func(s *script, at float64) {
+		s.Operations[0].Start -= time.Second
+		s.setCopies(at, 999, "p3")
+	}
+	// A fourth copy exists from a departure on. Then p3 loses it to bit rot, and has it again from 60 s.
+	regainRottenCopy := func(s *script) {
+		s.addFault(faultKill, 20, 25, "p0")
+		s.setCopies(22, 999, "p3")
+		s.addFault(faultBitRot, 39, 41, "p3")
+		s.gaps["p3"] = [2]float64{40, 60}
+	}
+	listKey := func(s *script, value string) {
+		s.NameOperations = []NameOperation{
+			{Key: "key", Method: MethodPut, IsMultipart: true, Value: "value", Start: convertSeconds(20), End: convertSeconds(21), Status: 200},
+			{Key: "key", Method: MethodList, Value: value, Start: convertSeconds(22), End: convertSeconds(23), Status: 200},
+		}
 	}
 	for name, test := range map[string]struct {
 		rule string
@@ -116,6 +138,15 @@ func TestRules(t *testing.T) {
 		"DepartedCopiesCount":  {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
 		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
 		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
+		"CopyBesideMinority":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
+		"CopyWithoutGateway":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
+		"CopyOfSlowUpload":     {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
+		"CopyAfterSlowUpload":  {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
+		"RottenCopyReturns":    {"", regainRottenCopy},
+		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
+		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
 		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
 		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
 		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},

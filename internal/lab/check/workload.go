@@ -13,7 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
@@ -36,6 +39,8 @@ type WorkloadOptions struct {
 	// Gateways are base URLs. The history calls them gateway-0, gateway-1 and so on.
 	Gateways []string
 	Token    string
+	// S3, if it has endpoints, adds listings and multipart uploads.
+	S3 localcluster.S3Access
 	// Key is the cluster key, which maps content to the file IDs on peers' disks.
 	Key crypt.Key
 	// Seed determines the content, which must be new to the cluster.
@@ -52,7 +57,12 @@ type Workload struct {
 	gatewayNames   []string
 	operationCount atomic.Int64
 	// keyCount is the number of names in use. It is zero until their bucket exists.
-	keyCount atomic.Int64
+	keyCount  atomic.Int64
+	s3Clients []*s3.Client
+	// largePart is random content of the least size that a part before the last may have.
+	largePart []byte
+	// valuesByEntityTag has every value that was sent for a name.
+	valuesByEntityTag sync.Map
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
 
@@ -74,6 +84,11 @@ func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
 	for index := range options.Gateways {
 		w.gatewayNames = append(w.gatewayNames, fmt.Sprintf("gateway-%d", index))
 	}
+	for _, endpoint := range options.S3.Endpoints {
+		w.s3Clients = append(w.s3Clients, w.newS3Client(endpoint))
+	}
+	w.largePart = make([]byte, largePartBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(w.largePart) // It never fails.
 	recorder.record(func(h *History) { h.Gateways = w.gatewayNames })
 	for range contendedFileCount {
 		w.contended = append(w.contended, w.createFile())
@@ -156,6 +171,9 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.useName)
+	if len(w.s3Clients) > 0 {
+		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.useS3)
+	}
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
 		w.keyCount.Add(1)

@@ -103,6 +103,10 @@ End all faults well before the audit, and keep the samplers running until after 
 			if !(options.ReadRate > 0 && options.WriteRate > 0) || len(options.Gateways) == 0 {
 				return cliutil.UsageErrorf("--read-rate is %v, --write-rate %v and --gateway %q; expected positive rates and a gateway", options.ReadRate, options.WriteRate, options.Gateways)
 			}
+			options.S3.AccessKey, options.S3.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+			if len(options.S3.Endpoints) > 0 && (options.S3.AccessKey == "" || options.S3.SecretKey == "") {
+				return cliutil.UsageErrorf("AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is empty; --s3-endpoint needs read-write keys")
+			}
 			clusterFile, err := identity.LoadClusterFile(clusterFilePath)
 			if err != nil {
 				return err
@@ -120,6 +124,7 @@ End all faults well before the audit, and keep the samplers running until after 
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Gateways, "gateway", nil, "base URLs of all gateways")
+	flags.StringSliceVar(&options.S3.Endpoints, "s3-endpoint", nil, "add listings and multipart uploads at these URLs, with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringVar(&clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote; its key maps content to file IDs")
 	flags.StringVar(&historyDirectory, "history-directory", "", "directory that receives a new history file")
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to send requests")
@@ -196,6 +201,7 @@ The settings flags apply to a history that does not record its cluster's setting
 	flags.IntVar(&options.Settings.Spare, "spare", int(defaults.Spare), "the cluster's spare")
 	flags.IntVar(&options.Settings.Floor, "floor", int(defaults.Floor), "the cluster's floor")
 	flags.DurationVar(&options.Settings.DepartureTimeout, "departure-timeout", defaults.GetDepartureTimeout(), "the cluster's departure timeout")
+	flags.IntVar(&options.Settings.Quorum, "quorum", 1, "number of coordinators that a commit needs; the true value makes the rules stricter")
 	flags.DurationVar(&options.ClockError, "clock-error", 0, "largest difference between the recording machines' clocks")
 	flags.StringVar(&options.ExplainedFile, "explain", "", "also print the history of the file whose ID starts with this text")
 	addRecoveryTimeFlag(flags, &options.RecoveryTime)
