@@ -11,6 +11,7 @@ package link
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -38,6 +39,8 @@ type Response struct {
 
 	// isPooled lets a Conn recycle the payload after sending it.
 	isPooled bool
+	// deadline is when the response is due, or zero.
+	deadline time.Time
 }
 
 // Caller executes calls.
@@ -125,6 +128,6 @@ func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []by
 		if err != nil {
 			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
 		}
-		return Response{Header: header, Payload: payload, isPooled: template.isPooled}, nil
+		return Response{Header: header, Payload: payload, isPooled: template.isPooled, deadline: getResponseDeadline(request)}, nil
 	}
 }

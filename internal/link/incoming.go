@@ -138,6 +138,7 @@ func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err er
 		envelope: envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
 		incoming: call,
 		isPooled: response.isPooled,
+		deadline: response.deadline,
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)

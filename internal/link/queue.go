@@ -1,6 +1,10 @@
 package link
 
-import "github.com/selwyn-commons/holdfast/internal/bufferpool"
+import (
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+)
 
 const (
 	// backgroundShare is the number of foreground turns after which waiting background traffic gets one turn.
@@ -18,6 +22,8 @@ type message struct {
 	// incoming is the call that a response completes; nil in a request.
 	incoming *incomingCall
 	isPooled bool
+	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
+	deadline time.Time
 
 	previous, next *message
 	sentSize       int
@@ -48,7 +54,11 @@ func sliceBody(header, payload []byte, start, end int) (headerPart, payloadPart 
 }
 
 // demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
-type demand struct{ urgent, foreground, background bool }
+type demand struct {
+	urgent, foreground, background bool
+	// deadline is the earliest of the foreground messages, or zero. Only the writer sets it, for the Uplink.
+	deadline time.Time
+}
 
 func (d demand) hasBulk() bool { return d.foreground || d.background }
 
@@ -78,19 +88,32 @@ func (q *sendQueue) getDemand() demand {
 }
 
 func (q *sendQueue) push(m *message) {
-	lane := &q.lanes[m.getLane()]
-	if lane.tail == nil {
-		lane.head = m
-	} else {
-		lane.tail.next = m
-	}
-	m.previous, m.isQueued, lane.tail = lane.tail, true, m
-	q.occupied |= 1 << m.getLane()
+	m.isQueued = true
+	q.insert(m)
 	q.addQueuedBytes(m, m.getSize())
 }
 
-// remove unlinks a queued message, and aborts it if it is partly sent.
-func (q *sendQueue) remove(m *message) {
+// insert links m into its lane, before the unstarted messages with later deadlines.
+func (q *sendQueue) insert(m *message) {
+	lane := &q.lanes[m.getLane()]
+	m.previous, m.next = lane.tail, nil
+	for m.previous != nil && m.previous.sentSize == 0 && m.previous.deadline.After(m.deadline) {
+		m.previous, m.next = m.previous.previous, m.previous
+	}
+	if m.previous == nil {
+		lane.head = m
+	} else {
+		m.previous.next = m
+	}
+	if m.next == nil {
+		lane.tail = m
+	} else {
+		m.next.previous = m
+	}
+	q.occupied |= 1 << m.getLane()
+}
+
+func (q *sendQueue) unlink(m *message) {
 	lane := &q.lanes[m.getLane()]
 	if m.previous == nil {
 		lane.head = m.next
@@ -105,6 +128,11 @@ func (q *sendQueue) remove(m *message) {
 	if lane.head == nil {
 		q.occupied &^= 1 << m.getLane()
 	}
+}
+
+// remove unlinks a queued message, and aborts it if it is partly sent.
+func (q *sendQueue) remove(m *message) {
+	q.unlink(m)
 	if m.sentSize > 0 && m.sentSize < m.getSize() {
 		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
 	}
@@ -166,7 +194,7 @@ func (q *sendQueue) appendFrame(batch []byte, lane uint8, dataLimit int, onSent 
 	return batch
 }
 
-// selectBulkLane returns the next occupied bulk lane. At least one must exist.
+// selectBulkLane returns the next occupied bulk lane, or the one with the earliest deadline. At least one must exist.
 func (q *sendQueue) selectBulkLane() uint8 {
 	waiting := q.getDemand()
 	firstLane, cursor := uint8(firstForegroundLane), &q.lastForegroundLane
@@ -178,8 +206,14 @@ func (q *sendQueue) selectBulkLane() uint8 {
 	}
 	for {
 		*cursor = (*cursor + 1) % sizeClassCount
-		if lane := firstLane + *cursor; q.lanes[lane].head != nil {
-			return lane
+		lane := firstLane + *cursor
+		head := q.lanes[lane].head
+		if head == nil {
+			continue
 		}
+		if firstLane == firstForegroundLane && !head.deadline.IsZero() && (head.next == nil || !head.next.deadline.IsZero()) {
+			lane, _ = q.findEarliestLane()
+		}
+		return lane
 	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,9 @@ type Uplink struct {
 	tokens    float64
 	updatedAt time.Time
 	turnCount int64
-	waiters   []*uplinkShare
+	// lastDeadlineTurn is the last turn of any share with a deadline.
+	lastDeadlineTurn int64
+	waiters          []*uplinkShare
 }
 
 // uplinkShare is one connection's state in an Uplink, whose mutex guards it.
@@ -39,6 +42,7 @@ type uplinkShare struct {
 	wake         chan struct{}
 	lastTurn     int64
 	isBackground bool
+	deadline     time.Time
 }
 
 // NewUplink returns an Uplink of the given rate. With a rate of 0, it only counts queued bytes.
@@ -67,7 +71,7 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 		u.tokens = min(u.tokens+now.Sub(u.updatedAt).Seconds()*u.rate, u.burst)
 		u.updatedAt = now
 	}
-	share.isBackground = !waiting.foreground
+	share.isBackground, share.deadline = !waiting.foreground, waiting.deadline
 	requiredTokens := 0.0
 	if waiting.urgent {
 		requiredTokens = -u.burst - float64(u.quantum)
@@ -83,6 +87,9 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 	if allowBulk {
 		u.turnCount++
 		share.lastTurn = u.turnCount
+		if !share.deadline.IsZero() {
+			u.lastDeadlineTurn = u.turnCount
+		}
 	}
 	// The write may block on a paused remote side, so the share must not delay the others meanwhile.
 	u.removeWaiter(share)
@@ -90,9 +97,12 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 }
 
 // isNext reports whether no waiter precedes share. The least recently served share is first, and a share with only
-// background data counts as served backgroundShare turns later.
+// background data counts as served backgroundShare turns later. Shares with deadlines count as served together, and the
+// earliest of them is first.
 func (u *Uplink) isNext(share *uplinkShare) bool {
-	return !slices.ContainsFunc(u.waiters, func(other *uplinkShare) bool { return other.getRank() < share.getRank() })
+	return !slices.ContainsFunc(u.waiters, func(other *uplinkShare) bool {
+		return cmp.Or(cmp.Compare(u.getRank(other), u.getRank(share)), other.deadline.Compare(share.deadline)) < 0
+	})
 }
 
 func (u *Uplink) withdraw(share *uplinkShare) {
@@ -112,11 +122,14 @@ func (u *Uplink) removeWaiter(share *uplinkShare) {
 	}
 }
 
-func (s *uplinkShare) getRank() int64 {
-	if s.isBackground {
-		return s.lastTurn + backgroundShare
+func (u *Uplink) getRank(share *uplinkShare) int64 {
+	switch {
+	case share.isBackground:
+		return share.lastTurn + backgroundShare
+	case !share.deadline.IsZero():
+		return u.lastDeadlineTurn
 	}
-	return s.lastTurn
+	return share.lastTurn
 }
 
 // signal ends a wait early. It does nothing for a connection without a rate limit, whose channel is nil.

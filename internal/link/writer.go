@@ -107,6 +107,7 @@ func (c *Conn) takeBatch() ([]byte, time.Duration) {
 		c.tasks.Done()
 		return nil, 0
 	}
+	waiting.deadline = c.queue.postponeLateMessages()
 	fill := func(budget int, allowBulk bool) []byte {
 		return c.queue.fill(bufferPool.Get().(*[bufferSize]byte)[:0], budget, allowBulk, c.finishMessageLocked)
 	}

@@ -492,12 +492,14 @@ func (x *LastSeenResponse) GetAbsenceMs() int64 {
 // ReadSegmentRequest asks the gateway that caches a file for plaintext within one aligned 1 MiB segment.
 // The response's payload is the bytes.
 type ReadSegmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// ReadRequest.deadline_ms of the client's read, of which the segment is a part.
+	ReadDeadlineMs int32 `protobuf:"zigzag32,4,opt,name=read_deadline_ms,json=readDeadlineMs,proto3" json:"read_deadline_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadSegmentRequest) Reset() {
@@ -551,6 +553,13 @@ func (x *ReadSegmentRequest) GetLength() int64 {
 	return 0
 }
 
+func (x *ReadSegmentRequest) GetReadDeadlineMs() int32 {
+	if x != nil {
+		return x.ReadDeadlineMs
+	}
+	return 0
+}
+
 var File_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_wire_gateway_proto_rawDesc = "" +
@@ -588,11 +597,12 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10LastSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
 	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\\\n" +
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\x86\x01\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06lengthB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12(\n" +
+	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once

@@ -565,11 +565,14 @@ func (x *FileEntry) GetSealedSize() int64 {
 
 // ReadRequest reads a byte range of an encrypted file, whatever its generation. The bytes are the response's payload.
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	FileId        []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	FileId   []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Offset   int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length   int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// Milliseconds until the client's read is due; negative if it is late, and 0 for no deadline.
+	// The peer's uplink sends the earliest deadline first, and late responses last.
+	DeadlineMs    int32 `protobuf:"zigzag32,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +631,13 @@ func (x *ReadRequest) GetOffset() int64 {
 func (x *ReadRequest) GetLength() int64 {
 	if x != nil {
 		return x.Length
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetDeadlineMs() int32 {
+	if x != nil {
+		return x.DeadlineMs
 	}
 	return 0
 }
@@ -1512,12 +1522,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
-	"sealedSize\"s\n" +
+	"sealedSize\"\x94\x01\n" +
 	"\vReadRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x03R\x06length\"1\n" +
+	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1f\n" +
+	"\vdeadline_ms\x18\x05 \x01(\x11R\n" +
+	"deadlineMs\"1\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\"\xec\x01\n" +
 	"\rAppendRequest\x12\x1b\n" +

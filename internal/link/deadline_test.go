@@ -1,0 +1,85 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestQueueSendsEarliestDeadlineFirstAndLateMessagesLast(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		minutes := rapid.SliceOfNDistinct(rapid.IntRange(-50, 50).Filter(func(m int) bool { return m != 0 }), 1, 20, rapid.ID).Draw(t, "minutes")
+		var queue sendQueue
+		var actual []int
+		for index, minute := range minutes {
+			m := newTestMessage(uint32(index), false, make([]byte, rapid.IntRange(maxSmallMessageSize+1, 100_000).Draw(t, "size")))
+			m.deadline = time.Now().Add(time.Duration(minute) * time.Minute)
+			queue.push(m)
+		}
+		for queue.getDemand() != (demand{}) {
+			queue.postponeLateMessages()
+			queue.fill(nil, minBatchSize, true, func(m *message) { actual = append(actual, minutes[m.callID]) })
+		}
+		slices.Sort(minutes)
+		lateCount, _ := slices.BinarySearch(minutes, 0)
+		if expected := slices.Concat(minutes[lateCount:], minutes[:lateCount]); !slices.Equal(actual, expected) || queue.size != 0 {
+			t.Fatalf("deadlines were sent in order %v, and %d bytes remain; expected %v and 0", actual, queue.size, expected)
+		}
+	})
+}
+
+func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, responseSize = 1_000_000, 100_000
+		uplink := NewUplink(rate)
+		// The request's first byte is the deadline in seconds, and 0 for none.
+		handler := CallerFunc(func(_ context.Context, request Request) (Response, error) {
+			return Response{Payload: make([]byte, responseSize), deadline: getResponseDeadline(testDeadline(int8(request.Header[0])) * 1000)}, nil
+		})
+		var callers [3]*Conn
+		for index := range callers {
+			_, remote := startPipeConn(t, Options{Uplink: uplink, Handler: handler})
+			callers[index] = startPlainConn(t, remote, Options{})
+		}
+		call := func(ctx context.Context, connectionIndex int, seconds int8, isBackground bool) time.Duration {
+			startedAt := time.Now()
+			_, _ = callers[connectionIndex].Call(ctx, Request{Header: []byte{byte(seconds)}, Background: isBackground})
+			return time.Since(startedAt)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var backlog sync.WaitGroup
+		for index := range 100 {
+			// Each of two connections has 2.5 s of late responses, and 2.5 s of responses with distant deadlines.
+			backlog.Go(func() { call(ctx, index%2, int8(index/2%2*120-60), false) })
+		}
+		time.Sleep(time.Second / 4)
+		const transferTime = time.Second * responseSize / rate
+		for _, c := range []struct {
+			name            string
+			connectionIndex int
+			seconds         int8
+			isBackground    bool
+			maxTransfers    time.Duration
+		}{
+			{"early deadline on a busy connection", 0, 1, false, 2},
+			{"early deadline on an idle connection", 2, 1, false, 1},
+			{"no deadline", 2, 0, false, 2},
+			{"background", 2, 0, true, backgroundShare + 1},
+		} {
+			if elapsed, limit := call(ctx, c.connectionIndex, c.seconds, c.isBackground), c.maxTransfers*transferTime*6/5; elapsed > limit {
+				t.Errorf("%s took %v of virtual time; expected at most %v", c.name, elapsed, limit)
+			}
+		}
+		cancel()
+		backlog.Wait()
+	})
+}
+
+type testDeadline int32
+
+func (d testDeadline) GetDeadlineMs() int32 { return int32(d) }
