@@ -1,18 +1,17 @@
 // Package admission makes expensive requests wait while the process is short of CPU, and refuses those that wait too long.
 //
-// A busy Go process queues work in two places that it cannot reorder: the run queues and the network poller's list of
-// ready sockets. A Queue keeps both short. It admits one window of requests for each round trip of a marker byte through
-// a pipe, and the marker waits in the same two places. An idle process returns the marker within microseconds.
+// A busy Go process queues work in two structures that it cannot reorder: the run queues and the network poller's list
+// of ready sockets. A Queue keeps both short. It admits one window of requests for each round trip of a marker, which
+// waits in the same two structures. An idle process returns the marker within microseconds.
 //
 // An admitted request holds nothing, so one that waits for a slow peer or a slow client delays no other.
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"sync"
 	"time"
 )
@@ -25,147 +24,136 @@ var (
 
 // Config configures a Queue.
 type Config struct {
-	// Window is the total cost that is admitted in one round trip of the marker.
+	// Window is the total cost that is admitted for each round trip of the marker.
 	Window int
-	// MaxWaiting bounds the number of waiting requests.
+	// MaxWaiting is the number of waiting requests at which a new one displaces the oldest.
 	MaxWaiting int
-	// LIFODelay is the age of the oldest waiting request above which the newest is admitted first.
+	// LIFODelay is the age of the oldest waiting request above which the newest is admitted first. Arrival order loses
+	// no request in a short burst, but in a lasting overload it would make every request late.
 	LIFODelay time.Duration
-	// PromotionDelay is the age at which a request is refused or admitted first.
-	PromotionDelay time.Duration
-	// IsConcurrencyLimit is an experiment: Release returns the credit, and there is no marker.
-	IsConcurrencyLimit bool
+	// AwaitMarker returns after one round trip. The Queue makes one call at a time. See Marker.
+	AwaitMarker func()
 }
 
-// Queue is safe for concurrent use.
+// Queue is safe for concurrent use. It has a goroutine only while the marker is in flight.
 type Queue struct {
-	config                     Config
-	markerReader, markerWriter *os.File
-	dispatcher                 sync.WaitGroup
+	config Config
 
-	mutex        sync.Mutex
-	credit       int
-	isMarkerSent bool
-	waiters      list.List
+	mutex sync.Mutex
+	// credit is positive only while no request waits.
+	credit           int
+	isMarkerInFlight bool
+	// The lists hold *waiter, in the order of insertion.
+	ordinary, expedited list.List
 }
+
+// Ticket identifies one request. The zero value is ready, and the queue's mutex guards its fields.
+type Ticket struct{ waiter *waiter }
 
 type waiter struct {
-	cost                   int
-	arrivedAt, latestStart time.Time
-	result                 chan error
+	cost      int
+	maxWait   time.Duration
+	arrivedAt time.Time
+	timer     *time.Timer
+	result    chan error
+	// list is nil once the result is sent.
+	list    *list.List
+	element *list.Element
 }
 
-// NewQueue starts a queue, which the caller closes.
-func NewQueue(config Config) (*Queue, error) {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return nil, fmt.Errorf("create admission pipe: %w", err)
-	}
-	q := &Queue{config: config, credit: config.Window, markerReader: reader, markerWriter: writer}
-	q.dispatcher.Go(func() {
-		var marker [1]byte
-		for {
-			if _, err := reader.Read(marker[:]); err != nil {
-				return
-			}
-			q.mutex.Lock()
-			q.credit, q.isMarkerSent = min(q.credit, 0)+q.config.Window, false
-			q.dispatch(time.Now())
-			q.mutex.Unlock()
-		}
-	})
-	return q, nil
-}
-
-// Close stops the queue.
-func (q *Queue) Close() {
-	_ = q.markerWriter.Close()
-	q.dispatcher.Wait()
-	_ = q.markerReader.Close()
-}
-
-// Release ends a request under a concurrency limit.
-func (q *Queue) Release(cost int) {
-	if q.config.IsConcurrencyLimit {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.credit += cost
-		q.dispatch(time.Now())
-	}
-}
+// NewQueue returns an empty queue.
+func NewQueue(config Config) *Queue { return &Queue{config: config, credit: config.Window} }
 
 // CountWaiting returns the number of waiting requests.
 func (q *Queue) CountWaiting() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return int64(q.waiters.Len())
+	return int64(q.countWaiting())
 }
 
-// TryAdmit admits a request if it need not wait.
-func (q *Queue) TryAdmit(cost int) bool {
+func (q *Queue) countWaiting() int { return q.ordinary.Len() + q.expedited.Len() }
+
+// Admit returns nil when the request may start, and otherwise ErrDeadline after maxWait, ErrQueueFull or ctx's error.
+func (q *Queue) Admit(ctx context.Context, ticket *Ticket, cost int, maxWait time.Duration) (waitTime time.Duration, err error) {
+	q.mutex.Lock()
+	if q.credit > 0 {
+		q.credit -= cost
+		q.sendMarker()
+		q.mutex.Unlock()
+		return 0, nil
+	}
+	if q.countWaiting() >= q.config.MaxWaiting {
+		cmp.Or(q.ordinary.Front(), q.expedited.Front()).Value.(*waiter).finishWait(ErrQueueFull)
+	}
+	w := &waiter{cost: cost, maxWait: maxWait, arrivedAt: time.Now(), timer: time.NewTimer(maxWait), result: make(chan error, 1)}
+	defer w.timer.Stop()
+	ticket.waiter, w.list, w.element = w, &q.ordinary, q.ordinary.PushBack(w)
+	q.mutex.Unlock()
+
+	select {
+	case err = <-w.result:
+		return time.Since(w.arrivedAt), err
+	case <-w.timer.C:
+		err = ErrDeadline
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.trySpend(cost)
-}
-
-func (q *Queue) trySpend(cost int) bool {
-	if q.credit <= 0 {
-		return false
+	if w.list != nil {
+		w.finishWait(err)
 	}
-	q.credit -= cost
-	q.sendMarker()
-	return true
+	return time.Since(w.arrivedAt), <-w.result
 }
 
-func (q *Queue) sendMarker() {
-	if !q.isMarkerSent && q.credit <= q.config.Window/2 && !q.config.IsConcurrencyLimit {
-		q.isMarkerSent = true
-		go func() { _, _ = q.markerWriter.Write([]byte{0}) }()
-	}
-}
-
-// Admit returns nil when the request may start.
-func (q *Queue) Admit(ctx context.Context, cost int, latestStart time.Time) error {
+// Expedite restarts a waiting request's maxWait, and puts it before the requests that were not expedited. It does
+// nothing for a request that is not waiting.
+func (q *Queue) Expedite(ticket *Ticket) {
 	q.mutex.Lock()
-	if q.trySpend(cost) {
-		q.mutex.Unlock()
-		return nil
+	defer q.mutex.Unlock()
+	w := ticket.waiter
+	if w == nil || w.list == nil {
+		return
 	}
-	if q.waiters.Len() >= q.config.MaxWaiting {
-		q.waiters.Remove(q.waiters.Front()).(*waiter).result <- ErrQueueFull
-	}
-	w := &waiter{cost: cost, arrivedAt: time.Now(), latestStart: latestStart, result: make(chan error, 1)}
-	element := q.waiters.PushBack(w)
-	q.mutex.Unlock()
-	select {
-	case err := <-w.result:
-		return err
-	case <-ctx.Done():
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.waiters.Remove(element)
-		return ctx.Err()
+	w.timer.Reset(w.maxWait)
+	if w.list == &q.ordinary {
+		q.ordinary.Remove(w.element)
+		w.list, w.element = &q.expedited, q.expedited.PushBack(w)
 	}
 }
 
-func (q *Queue) dispatch(now time.Time) {
-	for q.waiters.Len() > 0 {
-		next := q.waiters.Front()
-		oldest := next.Value.(*waiter)
-		if now.After(oldest.latestStart) {
-			q.waiters.Remove(next)
-			oldest.result <- ErrDeadline
-			continue
+// finishWait requires the queue's mutex.
+func (w *waiter) finishWait(err error) {
+	w.list.Remove(w.element)
+	w.list, w.element = nil, nil
+	w.result <- err
+}
+
+// sendMarker asks for the next window when half of this one is used, so that an idle process never runs out of credit.
+// The caller holds the mutex.
+func (q *Queue) sendMarker() {
+	if !q.isMarkerInFlight && q.credit <= q.config.Window/2 {
+		q.isMarkerInFlight = true
+		go q.admitWindow()
+	}
+}
+
+func (q *Queue) admitWindow() {
+	q.config.AwaitMarker()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.credit, q.isMarkerInFlight = min(q.credit, 0)+q.config.Window, false
+	for now := time.Now(); q.credit > 0 && q.countWaiting() > 0; {
+		candidates := &q.ordinary
+		if q.expedited.Len() > 0 {
+			candidates = &q.expedited
 		}
-		if q.credit <= 0 {
-			break
+		next := candidates.Front().Value.(*waiter)
+		if now.Sub(next.arrivedAt) > q.config.LIFODelay {
+			next = candidates.Back().Value.(*waiter)
 		}
-		if age := now.Sub(oldest.arrivedAt); age > q.config.LIFODelay && age < q.config.PromotionDelay {
-			next = q.waiters.Back()
-		}
-		admitted := q.waiters.Remove(next).(*waiter)
-		q.credit -= admitted.cost
-		admitted.result <- nil
+		q.credit -= next.cost
+		next.finishWait(nil)
 	}
 	q.sendMarker()
 }

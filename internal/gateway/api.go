@@ -35,7 +35,7 @@ var (
 	ErrTooLarge = errors.New("file too large")
 	// ErrReferenced means that a delete by hash found names that refer to the file.
 	ErrReferenced = errors.New("file is referenced")
-	// ErrOverloaded means that the gateway has no spool space left for the request.
+	// ErrOverloaded means that the gateway has no CPU time or spool space left for the request.
 	ErrOverloaded = errors.New("gateway overloaded")
 	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.
 	ErrIncompleteBody = errors.New("incomplete body")

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -55,7 +54,7 @@ type Gateway struct {
 	scheduler *scheduler
 	locator   *locator
 	responses responseTable
-	readQueue *admission.Queue
+	admission admissionControl
 
 	responseMemory, uploadMemory            budget
 	backgroundUploads                       cancelQueue
@@ -99,12 +98,13 @@ func New(config Config) (*Gateway, error) {
 	if g.spool, err = openSpool(config.SpoolDirectory, cmp.Or(config.SpoolBytes, max(defaultSpoolBytes, 2*g.maxFileBytes))); err != nil {
 		return nil, err
 	}
-	if g.readQueue, err = newReadQueue(); err != nil {
+	if g.admission, err = newAdmissionControl(); err != nil {
 		return nil, err
 	}
 	g.cache = newCache(config.CacheBytes)
 	if g.metrics, err = newMetrics(g, config.Metrics); err != nil {
 		g.cache.close()
+		g.admission.marker.Close()
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
@@ -123,7 +123,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) Close() {
 	g.cancel()
 	g.goroutines.Close()
-	g.readQueue.Close()
+	g.admission.marker.Close()
 	g.cache.close()
 }
 

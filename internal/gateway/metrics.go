@@ -11,7 +11,7 @@ import (
 // metrics resolves the label values of the hot paths in advance.
 type metrics struct {
 	readHits, readMisses, readBytes, coalescedReads prometheus.Counter
-	readFailures                                    *prometheus.CounterVec
+	readFailures, admissionWaits                    *prometheus.CounterVec
 	missSeconds                                     prometheus.Histogram
 
 	lookups, lookupHedges, unconfirmedLookups, locateRounds prometheus.Counter
@@ -34,8 +34,8 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		collectors = append(collectors, counter)
 		return counter
 	}
-	addVector := func(name, help, label string) *prometheus.CounterVec {
-		vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	addVector := func(name, help string, labels ...string) *prometheus.CounterVec {
+		vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
 		collectors = append(collectors, vector)
 		return vector
 	}
@@ -60,6 +60,7 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		readBytes:          addCounter("read_bytes_total", "Verified bytes returned by reads."),
 		coalescedReads:     addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
 		readFailures:       addVector("read_failures_total", "Failed reads, by reason.", "reason"),
+		admissionWaits:     addVector("admission_waits_total", "Requests that waited for CPU, by kind and result.", "kind", "result"),
 		missSeconds:        addHistogram("read_miss_seconds", "Time until a read that missed the cache was verified."),
 		lookups:            addCounter("lookups_total", "Catalog lookups."),
 		lookupHedges:       addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
@@ -81,6 +82,7 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		copiedBytes:        addCounter("copied_bytes_total", "Bytes read from peers for repair and audits."),
 		abandonedWrites:    addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
 	}
+	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
 	addGauge("cache_bytes", "Bytes of cached bodies.", g.cache.getBodyBytes)
 	addGauge("spool_bytes", "Reserved spool space.", g.spool.space.used.Load)
 	addGauge("response_memory_bytes", "Memory reserved by responses.", g.responseMemory.used.Load)

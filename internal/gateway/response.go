@@ -7,6 +7,8 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/admission"
 )
 
 const (
@@ -37,6 +39,7 @@ type response struct {
 	key    responseKey
 	file   *location
 	cancel context.CancelFunc
+	ticket admission.Ticket
 
 	// The table's mutex guards the next four fields. The first reader that has to wait creates done.
 	readerCount int
@@ -62,6 +65,8 @@ func (g *Gateway) awaitResponse(ctx context.Context, file *location, key respons
 	switch {
 	case buildContext == nil:
 		g.metrics.coalescedReads.Inc()
+		// One fetch now serves several reads, and the newest has a later deadline.
+		g.admission.reads.Expedite(&shared.ticket)
 	case key.length > maxInlineBytes:
 		g.startGoroutine(func() {
 			defer context.AfterFunc(g.ctx, shared.cancel)()
@@ -170,7 +175,6 @@ func (g *Gateway) buildResponse(ctx context.Context, shared *response) (err erro
 	if err := g.admitResponse(ctx, shared); err != nil {
 		return err
 	}
-	defer g.readQueue.Release(computeCost(shared.key.length))
 	key, file := shared.key, shared.file
 	chunks := coverBytes(key.offset, key.length)
 	if size := chunks.getPlainLength(file.size); key.length <= maxBufferedBytes && g.responseMemory.tryAcquire(size) {
