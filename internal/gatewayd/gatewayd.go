@@ -140,17 +140,14 @@ func Run(ctx context.Context, config Config) error {
 	defer d.names.Close()
 	d.dashboard = d.newDashboard(pool)
 	metrics.MustRegister(d.dashboard)
-	server := d.newHTTPServer(files, metrics)
-	server.TLSConfig = tlsConfig
-	endpoints := []endpoint{{server, httpListener}}
+	endpoints := []endpoint{d.newEndpoint(d.newHTTPHandler(files, metrics), tlsConfig, httpListener)}
 	if config.S3Address != "" {
-		s3, err := d.listenS3(files, metrics)
+		s3Listener, err := net.Listen("tcp", config.S3Address)
 		if err != nil {
-			return err
+			return fmt.Errorf("S3 address: %w", err)
 		}
-		defer s3.listener.Close()
-		s3.server.TLSConfig = tlsConfig.Clone()
-		endpoints = append(endpoints, s3)
+		defer s3Listener.Close()
+		endpoints = append(endpoints, d.newEndpoint(d.newS3Handler(files, metrics), tlsConfig, s3Listener))
 	}
 	return d.serve(ctx, endpoints, linkListener)
 }
@@ -168,7 +165,7 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 		return nil
 	})
 	for _, current := range endpoints {
-		group.Go(func() error { return serveHTTP(current.server, current.listener) })
+		group.Go(current.serve)
 	}
 	group.Go(func() error { d.keepRegistered(ctx); return nil })
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
@@ -180,8 +177,7 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	for _, current := range endpoints {
 		draining.Go(func() {
 			if current.server.Shutdown(drainContext) != nil {
-				d.config.Logger.Warn("closing connections with unfinished requests", "drain_timeout", drainTimeout)
-				_ = current.server.Close() // It reports only errors of listeners, which Shutdown has closed.
+				d.config.Logger.Warn("closed connections with unfinished requests", "drain_timeout", drainTimeout)
 			}
 		})
 	}

@@ -67,12 +67,11 @@ func (r *bodyReader) finish(receivedAll bool) {
 // bodyWriter fails when the client is slower than the minimum rate.
 type bodyWriter struct {
 	writer       http.ResponseWriter
-	request      *http.Request
 	stallTimeout time.Duration
 }
 
 func (h *Handler) newBodyWriter(current exchange) bodyWriter {
-	return bodyWriter{current.writer, current.request, h.config.StallTimeout}
+	return bodyWriter{current.writer, h.config.StallTimeout}
 }
 
 func (w bodyWriter) Write(data []byte) (writtenBytes int, err error) {
@@ -80,11 +79,7 @@ func (w bodyWriter) Write(data []byte) (writtenBytes int, err error) {
 		part := data[writtenBytes:min(len(data), writtenBytes+maxWriteBytes)]
 		w.extendDeadline(len(part))
 		var count int
-		if conn := getCoalescingConn(w.request); conn != nil && len(part) >= minCoalescedBytes {
-			count, err = conn.writeBody(w.writer, part)
-		} else {
-			count, err = w.writer.Write(part)
-		}
+		count, err = w.writer.Write(part)
 		writtenBytes += count
 	}
 	return writtenBytes, err

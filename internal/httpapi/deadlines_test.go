@@ -18,7 +18,7 @@ const testTimeout = time.Minute
 // sendHead opens a connection and writes a request's head.
 func (s testServer) sendHead(method, path, token string, contentLength int64) net.Conn {
 	s.t.Helper()
-	connection, err := net.Dial("tcp", s.Listener.Addr().String())
+	connection, err := net.Dial("tcp", s.address)
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -5,10 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -19,7 +20,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpserver"
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -126,21 +129,22 @@ func newTestHandler(config Config) *Handler {
 }
 
 type testServer struct {
-	*httptest.Server
-	t *testing.T
+	address, url string
+	client       *http.Client
+	t            *testing.T
 }
 
 func startServer(t *testing.T, config Config) testServer {
-	server := newUnstartedServer(t, config)
-	server.Start()
-	return server
-}
-
-func newUnstartedServer(t *testing.T, config Config) testServer {
-	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener = NewServer(newTestHandler(config)), NewListener(server.Listener)
-	t.Cleanup(server.Close)
-	return testServer{server, t}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	server, httpClient := httpserver.New(httpserver.Config{Handler: newTestHandler(config)}), &http.Client{Transport: &http.Transport{}}
+	served := make(chan error)
+	go func() { served <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		httpClient.CloseIdleConnections()
+		testutil.RequireNoError(t, errors.Join(server.Shutdown(context.Background()), <-served))
+	})
+	return testServer{listener.Addr().String(), "http://" + listener.Addr().String(), httpClient, t}
 }
 
 type testResponse struct {
@@ -151,7 +155,7 @@ type testResponse struct {
 // send makes a request with the writer's token. Each header is "Name: value". It checks the format of any error.
 func (s testServer) send(method, path, body string, expectedStatus int, headers ...string) testResponse {
 	s.t.Helper()
-	request, err := http.NewRequestWithContext(s.t.Context(), method, s.URL+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+path, strings.NewReader(body))
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -160,7 +164,7 @@ func (s testServer) send(method, path, body string, expectedStatus int, headers 
 		name, value, _ := strings.Cut(header, ": ")
 		request.Header.Set(name, value)
 	}
-	response, err := s.Client().Do(request)
+	response, err := s.client.Do(request)
 	if err != nil {
 		s.t.Fatal(err)
 	}

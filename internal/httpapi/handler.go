@@ -21,9 +21,6 @@ import (
 const (
 	filesPath           = "/v1/files"
 	defaultStallTimeout = 30 * time.Second
-	readHeaderTimeout   = 15 * time.Second
-	idleTimeout         = 2 * time.Minute
-	maxHeaderBytes      = 64 << 10
 )
 
 // Config configures a Handler.
@@ -115,28 +112,6 @@ func NewHandler(config Config) *Handler {
 	h.unroutedMetrics = metrics.bindOperation("unrouted")
 	h.metricsHandler = newMetricsHandler(config)
 	return h
-}
-
-// NewServer returns a server for handler with the limits that the handler relies on.
-func NewServer(handler *Handler) *http.Server {
-	return newServer(handler, handler.config.StallTimeout, handler.config.Logger)
-}
-
-// NewLimitedServer returns a server with the limits of NewServer for another API's handler.
-func NewLimitedServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	return newServer(handler, defaultStallTimeout, logger)
-}
-
-func newServer(handler http.Handler, stallTimeout time.Duration, logger *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler:           handler,
-		ConnContext:       attachConn,
-		ReadHeaderTimeout: readHeaderTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout},
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
 }
 
 // ServeHTTP implements http.Handler.

@@ -179,7 +179,7 @@ func TestStatusAndMetrics(t *testing.T) {
 			FilesByReachableCopies: []int64{0, 1, 2}, PeersOnline: 8, PeersKnown: 9, ChurnGroupsOnline: 3},
 	}
 	server := startServer(t, Config{Backend: &memoryBackend{Shards: shards}})
-	cluster, err := client.New(client.Options{Gateways: []string{server.URL}, Token: readerToken, HTTPClient: server.Client()})
+	cluster, err := client.New(client.Options{Gateways: []string{server.url}, Token: readerToken, HTTPClient: server.client})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -72,7 +72,7 @@ func (h *Handler) sendContent(current exchange, entityTag string, selected byteR
 		return h.writeHeader(current, status), nil
 	}
 	current.writer.WriteHeader(status)
-	// net/http closes the connection after a body shorter than Content-Length, so the client sees the failure.
+	// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
 	if _, err := content.Body.WriteTo(h.newBodyWriter(current)); err != nil {
 		h.config.Logger.Debug("response body interrupted", "sha256", current.hashText, "error", err)
 		return statusClientClosedRequest, nil

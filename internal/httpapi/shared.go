@@ -23,12 +23,6 @@ func LimitResponseBody(writer http.ResponseWriter) io.Writer {
 	return defaultLimits.newBodyWriter(exchange{writer: writer})
 }
 
-// WriteContent writes the body of a response that has a Content-Length, with a minimum rate and few system calls.
-func WriteContent(writer http.ResponseWriter, request *http.Request, content io.WriterTo) error {
-	_, err := content.WriteTo(defaultLimits.newBodyWriter(exchange{writer: writer, request: request}))
-	return err
-}
-
 // WriteHeader starts a response without a body, with a timeout.
 func WriteHeader(writer http.ResponseWriter, status int) {
 	defaultLimits.writeHeader(exchange{writer: writer}, status)

@@ -151,8 +151,8 @@ func (h *Handler) getObject(e *exchange) error {
 		}
 		e.setStatus(selected.status)
 		e.writer.WriteHeader(selected.status)
-		// net/http closes the connection after a body shorter than Content-Length, so the client sees the failure.
-		if err := httpapi.WriteContent(e.writer, e.request, content); err != nil {
+		// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
+		if _, err := content.WriteTo(httpapi.LimitResponseBody(e.writer)); err != nil {
 			h.Logger.Debug("S3 response body interrupted", "error", err)
 		}
 		return nil

@@ -1,0 +1,70 @@
+package httpserver
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net"
+	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+)
+
+const heldBufferBytes = 128 << 10
+
+// coalescingListener goes below crypto/tls, which makes one write for each record of at most 16 KiB.
+type coalescingListener struct{ net.Listener }
+
+func (l coalescingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &coalescingConn{Conn: conn}, nil
+}
+
+// coalescingConn merges the records of one call to writeRecords.
+type coalescingConn struct {
+	net.Conn
+	// mutex orders the handler's writes and those that TLS makes while it reads.
+	mutex sync.Mutex
+	// held is nil unless writes are being merged.
+	held []byte
+}
+
+// writeRecords writes buffers to secure, which a coalescingListener accepted.
+func writeRecords(secure *tls.Conn, buffers *net.Buffers) error {
+	conn := secure.NetConn().(*coalescingConn)
+	conn.mutex.Lock()
+	conn.held = bufferpool.Get(heldBufferBytes)[:0]
+	conn.mutex.Unlock()
+	_, err := buffers.WriteTo(secure)
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	err = cmp.Or(err, conn.flushHeld())
+	bufferpool.Put(conn.held)
+	conn.held = nil
+	return err
+}
+
+func (c *coalescingConn) flushHeld() (err error) {
+	if len(c.held) > 0 {
+		_, err = c.Conn.Write(c.held)
+		c.held = c.held[:0]
+	}
+	return err
+}
+
+func (c *coalescingConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.held)+len(data) > cap(c.held) {
+		if err := c.flushHeld(); err != nil {
+			return 0, err
+		}
+	}
+	if len(data) > cap(c.held) {
+		return c.Conn.Write(data)
+	}
+	c.held = append(c.held, data...)
+	return len(data), nil
+}

@@ -1,0 +1,99 @@
+package httpserver
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+)
+
+// replayConn is a connection that passes between net/http and a readLoop.
+type replayConn struct {
+	net.Conn
+	// unread has the bytes that the previous owner had buffered.
+	unread []byte
+}
+
+// secureReplayConn makes net/http set Request.TLS.
+type secureReplayConn struct{ *replayConn }
+
+func (c secureReplayConn) ConnectionState() tls.ConnectionState {
+	return c.Conn.(*tls.Conn).ConnectionState()
+}
+
+func newReplayConn(conn net.Conn) *replayConn {
+	switch conn := conn.(type) {
+	case *replayConn:
+		return conn
+	case secureReplayConn:
+		return conn.replayConn
+	}
+	return &replayConn{Conn: conn}
+}
+
+func (c *replayConn) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+// unreadBuffered makes the next reads return what reader has taken from the connection.
+func (c *replayConn) unreadBuffered(reader *bufio.Reader) {
+	buffered, _ := reader.Peek(reader.Buffered()) // It does no I/O.
+	c.unread = slices.Concat(buffered, c.unread)
+}
+
+// CloseWrite lets net/http deliver a rejection before the unread request resets the connection.
+func (c *replayConn) CloseWrite() error {
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// returnListener accepts the connections that read loops return to net/http.
+type returnListener struct {
+	address   net.Addr
+	conns     chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func newReturnListener() *returnListener {
+	return &returnListener{conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+// returnConn reports whether the listener took conn.
+func (l *returnListener) returnConn(conn *replayConn) bool {
+	var accepted net.Conn = conn
+	if _, isSecure := conn.Conn.(*tls.Conn); isSecure {
+		accepted = secureReplayConn{conn}
+	}
+	select {
+	case l.conns <- accepted:
+		return true
+	case <-l.closed:
+		return false
+	}
+}
+
+func (l *returnListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *returnListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *returnListener) Addr() net.Addr { return l.address }
