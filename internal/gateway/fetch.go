@@ -28,10 +28,6 @@ const (
 	// While a fetch waits for stalled holders, it asks those that were unreachable or overloaded again.
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
-
-	// A fetch accepts this much extra expected time to avoid one of the most stable peers; see journal/main-job.md.
-	detourSeconds        = 0.005
-	detourSecondsPerByte = 0.1e-6
 )
 
 var (
@@ -44,6 +40,8 @@ type fetcher struct {
 	gateway *Gateway
 	file    *location
 	cipher  *crypt.FileCipher
+	// deadline is zero unless the chunks are for a response.
+	deadline time.Time
 }
 
 func (g *Gateway) newFetcher(file *location) *fetcher {
@@ -234,43 +232,6 @@ func (f *stripeFetch) mayAskHolder(now time.Time, holderIndex int) bool {
 	return attemptCount < maxHolderAttempts
 }
 
-// selectHolder returns the eligible holder of the best tier with the lowest cost.
-func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
-	candidates := make([]estimate, 0, 12)
-	totalServedBytes := 1.0
-	for index := range f.file.holders {
-		if !f.mayAskHolder(now, index) {
-			continue
-		}
-		candidate := f.estimateHolder(now, index)
-		totalServedBytes += candidate.servedBytes
-		candidates = append(candidates, candidate)
-	}
-	maxDetour := detourSeconds + detourSecondsPerByte*float64(f.chunks.getSealedLength(f.file.size))
-	for _, candidate := range candidates {
-		// A holder that has served more than the others costs up to twice as much.
-		candidate.cost *= 1 + candidate.servedBytes/(candidate.servedBytes+totalServedBytes/float64(len(candidates)))
-		if f.file.stableHolders&(1<<candidate.holderIndex) != 0 {
-			candidate.cost += maxDetour
-		}
-		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && candidate.cost < best.cost) {
-			best, ok = candidate, true
-		}
-	}
-	return best, ok
-}
-
-func (f *stripeFetch) estimateHolder(now time.Time, index int) estimate {
-	holder := f.gateway.scheduler.getPeer(f.file.holders[index]).estimateFetch(now, f.chunks.getSealedLength(f.file.size))
-	holder.holderIndex = index
-	if f.file.damagedHolders.Load()&(1<<index) != 0 {
-		holder.tier = max(holder.tier, tierSuspect)
-	} else if index >= f.file.recordedCount {
-		holder.tier = max(holder.tier, tierUncertain)
-	}
-	return holder
-}
-
 func (f *stripeFetch) startNextAttempt(ctx context.Context) bool {
 	now := time.Now()
 	next, ok := f.selectHolder(now)
@@ -290,6 +251,7 @@ func (f *stripeFetch) reserveHolder(now time.Time, holder estimate) *attempt {
 	}
 	*reserved = attempt{estimate: holder, startedAt: now, request: wire.ReadRequest{
 		VolumeId: f.file.volumeID, FileId: f.file.id[:], Offset: f.chunks.getSealedOffset(), Length: f.chunks.getSealedLength(f.file.size),
+		DeadlineMs: encodeDeadline(now, f.deadline),
 	}}
 	f.attempts = append(f.attempts, reserved)
 	holder.peer.addOutstandingBytes(reserved.request.Length)

@@ -61,6 +61,7 @@ type mockPeer struct {
 	uplink, readDelay, claimedSize    atomic.Int64
 	readCount, readBytes, appendCount atomic.Int64
 	claimedGeneration                 atomic.Uint64
+	lastDeadlineMs                    atomic.Int32
 
 	mutex        sync.Mutex
 	files        map[crypt.FileID][]byte
@@ -110,6 +111,7 @@ func (p *mockPeer) corruptChunk(id crypt.FileID, index int64) {
 
 func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
 	p.readCount.Add(1)
+	p.lastDeadlineMs.Store(request.DeadlineMs)
 	p.mutex.Lock()
 	sealed := p.files[crypt.FileID(request.FileId)]
 	isCorrupt := slices.ContainsFunc(p.badChunks, func(index int64) bool {

@@ -16,19 +16,23 @@ func (p *peerState) recordResult(now time.Time, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if code != link.CodeUnavailable {
-		p.answeredAt, p.silentSince = now, time.Time{}
-	} else if p.silentSince.IsZero() {
-		p.silentSince = now
+		p.answeredAt = now
+		p.silentSince.Store(nil)
+	} else {
+		p.startSilence(now)
 	}
 }
+
+// startSilence does nothing if the peer is already silent.
+func (p *peerState) startSilence(now time.Time) { p.silentSince.CompareAndSwap(nil, new(now)) }
 
 // penalize ranks the peer behind the healthy holders for a time.
 func (p *peerState) penalize(duration time.Duration) {
 	until := time.Now().Add(duration)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if until.After(p.penalizedUntil) {
-		p.penalizedUntil = until
+	if current := p.penalizedUntil.Load(); current == nil || until.After(*current) {
+		p.penalizedUntil.Store(&until)
 	}
 }
 
@@ -43,12 +47,11 @@ func (p *peerState) checkSilence(now, startedAt time.Time) time.Duration {
 
 // getSilence returns for how long probes have gone unanswered, or 0 if none has.
 func (p *peerState) getSilence(now time.Time) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.silentSince.IsZero() {
+	silentSince := p.silentSince.Load()
+	if silentSince == nil {
 		return 0
 	}
-	return max(now.Sub(p.silentSince), 1)
+	return max(now.Sub(*silentSince), 1)
 }
 
 func (p *peerState) isOffline() bool {
@@ -78,12 +81,10 @@ func (p *peerState) probeIfQuiet(now time.Time) {
 	}
 	p.mutex.Lock()
 	shouldProbe := !p.isProbing && now.Sub(p.answeredAt) >= quietTime &&
-		(p.silentSince.IsZero() || now.Sub(p.probedAt) >= reprobeInterval)
+		(p.silentSince.Load() == nil || now.Sub(p.probedAt) >= reprobeInterval)
 	if shouldProbe {
 		p.isProbing, p.probedAt = true, now
-		if p.silentSince.IsZero() {
-			p.silentSince = now
-		}
+		p.startSilence(now)
 	}
 	p.mutex.Unlock()
 	if !shouldProbe {

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
 )
@@ -39,7 +40,9 @@ type response struct {
 	key    responseKey
 	file   *location
 	cancel context.CancelFunc
-	ticket admission.Ticket
+	// deadline belongs to the goroutines that build the response.
+	deadline time.Time
+	ticket   admission.Ticket
 
 	// The table's mutex guards the next four fields. The first reader that has to wait creates done.
 	readerCount int
@@ -61,6 +64,9 @@ type response struct {
 // leaves. The first reader of a small response builds it itself, and so cannot return while others wait for it.
 func (g *Gateway) awaitResponse(ctx context.Context, file *location, key responseKey) (*response, error) {
 	shared, buildContext, done := g.responses.joinEntry(file, key)
+	if buildContext != nil {
+		shared.deadline = getResponseDeadline(ctx, &shared.key)
+	}
 	isCancelled := false
 	switch {
 	case buildContext == nil:
@@ -222,6 +228,7 @@ type pendingSegment struct {
 // streamSegments passes the segments that cover chunks to consume, in order, and fetches a window of them ahead.
 func (g *Gateway) streamSegments(ctx context.Context, shared *response, chunks chunkRange, consume func(*segment) error) error {
 	file, fetcher := shared.file, g.newFetcher(shared.file)
+	fetcher.deadline = shared.deadline
 	loadSegment := func(ctx context.Context, chunks chunkRange) (*segment, error) {
 		if shared.key.isConfirmed {
 			if cached := g.cache.getSegment(file, chunks); cached != nil {

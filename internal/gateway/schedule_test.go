@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -35,6 +38,57 @@ func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
 		}
 		if stableCount, otherCount := c.peers[0].readCount.Load(), c.peers[1].readCount.Load(); stableCount != 1 || otherCount != 20 {
 			t.Errorf("the stable holder served %d reads and the other %d; expected the large one and the 20 small ones", stableCount, otherCount)
+		}
+	})
+}
+
+func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
+	for _, c := range []struct {
+		readsPerSecond, minPercent, maxPercent int64
+	}{{4, 0, 0}, {30, 30, 50}} {
+		t.Run(fmt.Sprint(c.readsPerSecond), func(t *testing.T) {
+			runSimulation(t, 2, withoutCache, func(t *testing.T, cluster *mockCluster, g *Gateway) {
+				// The uplinks carry 36 and 18 reads a second.
+				const size, readCount = 50_000, 300
+				cluster.stableHolders = 0b01
+				for index, uplink := range []int64{36 * size, 18 * size} {
+					cluster.peers[index].uplink.Store(uplink)
+					cluster.peers[index].spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
+				}
+				var readers sync.WaitGroup
+				for seed := range uint64(readCount) {
+					file := cluster.addFile(seed, size, 1, 2)
+					readers.Go(func() { expectRead(t, g, file, nil) })
+					time.Sleep(time.Second / time.Duration(c.readsPerSecond))
+				}
+				readers.Wait()
+				if percent := 100 * cluster.peers[0].readCount.Load() / readCount; percent < c.minPercent || percent > c.maxPercent {
+					t.Errorf("the stable holder served %d%% of the reads; expected %d to %d", percent, c.minPercent, c.maxPercent)
+				}
+			})
+		})
+	}
+}
+
+func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
+	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		ownerMux := link.NewMux()
+		owner.RegisterHandlers(ownerMux)
+		forwarding := c.startGateway(t, Config{CacheBytes: withCache.CacheBytes, GetCacheOwner: func(uint64) link.Caller { return ownerMux }})
+		seed := uint64(0)
+		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 30_001} {
+			for _, g := range []*Gateway{owner, forwarding} {
+				seed++
+				expectRead(t, g, c.addFile(seed, size, 1), nil)
+				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-10 || actual > expected {
+					t.Errorf("deadline_ms is %d for %d bytes (forwarded: %t); expected about %d", actual, size, g == forwarding, expected)
+				}
+			}
+		}
+		c.peers[1].uplink.Store(100_000)
+		expectRead(t, owner, c.addFile(0, 6*segmentBytes, 2), nil)
+		if actual := c.peers[1].lastDeadlineMs.Load(); actual >= 0 {
+			t.Errorf("deadline_ms of a late read's last request is %d; expected a negative value", actual)
 		}
 	})
 }

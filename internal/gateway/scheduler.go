@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,18 +37,9 @@ const (
 	bulkBytes = 64 << 10
 	// estimateLifetime is the age at which a measurement counts half, so that a once-slow peer is tried again.
 	estimateLifetime = 30 * time.Second
-	// servedLifetime is the time constant over which the bytes that a peer served are remembered. It spans the daily
-	// cycle, so that peers which served all night are spared while the others are online.
-	servedLifetime = 24 * time.Hour
 	// maxReportedQueueBytes and minUplinkBytesPerSecond bound what a peer's own statements add to its timeouts.
 	maxReportedQueueBytes   = 64 << 20
 	minUplinkBytesPerSecond = 1 << 10
-
-	// baseCostSeconds and costJitter make holders whose expected times differ by noise equal.
-	baseCostSeconds = 0.005
-	costJitter      = 0.25
-	// forwardedCostSeconds prices the work of the second gateway, when the peer has no link to this one.
-	forwardedCostSeconds = 0.02
 
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
@@ -63,8 +53,8 @@ const (
 type tier uint8
 
 const (
-	// The zero value is a holder that is online and on record as having the file.
-	_ tier = iota
+	// tierHealthy is online, and on record as having the file.
+	tierHealthy tier = iota
 	// tierUncertain has unknown presence, or is not on record as having the file.
 	tierUncertain
 	// tierSuspect is silent, failed recently, or had a damaged copy of the file.
@@ -76,6 +66,8 @@ const (
 type scheduler struct {
 	gateway *Gateway
 	peers   sync.Map // peer ID to *peerState
+	// startedAt is the origin of the times that are stored in atomic integers.
+	startedAt time.Time
 	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
 	fetchTail, probeTail tailEstimator
 	hedgeTokens          atomic.Int64
@@ -83,7 +75,7 @@ type scheduler struct {
 }
 
 func newScheduler(g *Gateway) *scheduler {
-	s := &scheduler{gateway: g}
+	s := &scheduler{gateway: g, startedAt: time.Now()}
 	s.fetchTail.nanoseconds.Store(int64(initialTailLatency))
 	s.probeTail.nanoseconds.Store(int64(initialTailLatency))
 	s.hedgeTokens.Store(maxHedgeTokens)
@@ -131,28 +123,31 @@ func (s *scheduler) trySpendHedgeTokens() bool {
 	return tokens >= hedgeCost && s.hedgeTokens.CompareAndSwap(tokens, tokens-hedgeCost)
 }
 
-// peerState is one peer's load, speed and liveness as this gateway sees them.
+// peerState is one peer's load, speed and liveness as this gateway sees them. Every fetch reads those of all its holders,
+// so estimates take no lock. One that mixes two measurements is as good as either.
 type peerState struct {
 	scheduler *scheduler
 	id        uint64
 	reads     readTally
 
-	mutex            sync.Mutex
-	outstandingBytes int64
-	// reportedQueueBytes, latencySeconds, secondsPerByte and servedBytes are as of measuredAt.
-	reportedQueueBytes             int64
-	latencySeconds, secondsPerByte float64
-	servedBytes                    float64
-	measuredAt                     time.Time
+	outstandingBytes atomic.Int64
+	// reportedQueueBytes, latencySeconds and secondsPerByte are as of measuredAt.
+	reportedQueueBytes             atomic.Int64
+	latencySeconds, secondsPerByte atomicFloat
+	measuredAt                     atomic.Int64
+	// silentSince is the time of the first probe or failure that no answer has followed; nil if there is none.
+	silentSince, penalizedUntil atomic.Pointer[time.Time]
 
-	answeredAt time.Time
-	// silentSince is the time of the first probe or failure that no answer has followed; zero if there is none.
-	silentSince    time.Time
-	probedAt       time.Time
-	isProbing      bool
-	penalizedUntil time.Time
-	connectionAge  connectionAge
+	// mutex guards the remaining fields, and the changes of silentSince and penalizedUntil.
+	mutex                sync.Mutex
+	answeredAt, probedAt time.Time
+	isProbing            bool
 }
+
+type atomicFloat struct{ bits atomic.Uint64 }
+
+func (f *atomicFloat) loadValue() float64       { return math.Float64frombits(f.bits.Load()) }
+func (f *atomicFloat) storeValue(value float64) { f.bits.Store(math.Float64bits(value)) }
 
 // estimate predicts one fetch from one holder.
 type estimate struct {
@@ -162,7 +157,6 @@ type estimate struct {
 	// loadBytes is the fetch and what is queued before it; transferTime is what the uplink needs for them.
 	loadBytes              int64
 	transferTime, duration time.Duration
-	cost, servedBytes      float64
 	// secondsPerByte is 0 while the uplink is unknown.
 	secondsPerByte float64
 }
@@ -171,36 +165,31 @@ func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
+// getMeasurementAge returns the seconds since the last measurement, and the weight that it still has.
+func (p *peerState) getMeasurementAge(now time.Time) (seconds, freshness float64) {
+	seconds = float64(max(int64(now.Sub(p.scheduler.startedAt))-p.measuredAt.Load(), 0)) / float64(time.Second)
+	return seconds, 1 / (1 + seconds/estimateLifetime.Seconds())
+}
+
 func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
-	peers := p.scheduler.gateway.peers
-	state, details := peers.GetPeer(p.id)
-	declaredSecondsPerByte := 0.0
+	state, details := p.scheduler.gateway.peers.GetPeer(p.id)
+	age, freshness := p.getMeasurementAge(now)
+	result := estimate{peer: p, secondsPerByte: p.secondsPerByte.loadValue() * freshness}
 	if uplink := details.GetSpec().GetUplinkBytesPerSecond(); uplink > 0 {
-		declaredSecondsPerByte = 1 / float64(max(uplink, minUplinkBytesPerSecond))
+		result.secondsPerByte = max(result.secondsPerByte, 1/float64(max(uplink, minUplinkBytesPerSecond)))
 	}
-
-	p.mutex.Lock()
-	age := now.Sub(p.measuredAt).Seconds()
-	freshness := 1 / (1 + max(age, 0)/estimateLifetime.Seconds())
-	secondsPerByte := max(declaredSecondsPerByte, p.secondsPerByte*freshness)
-	result := estimate{peer: p, loadBytes: p.outstandingBytes + length, servedBytes: p.decayServedBytes(age), secondsPerByte: secondsPerByte}
-	if secondsPerByte > 0 {
+	queuedBytes := p.outstandingBytes.Load()
+	if result.secondsPerByte > 0 {
 		// The reported queue includes this gateway's requests, and has drained since the report.
-		remainingBytes := max(float64(p.reportedQueueBytes)-age/secondsPerByte, 0)
-		result.loadBytes = max(p.outstandingBytes, int64(remainingBytes)) + length
+		queuedBytes = max(queuedBytes, int64(max(float64(p.reportedQueueBytes.Load())-age/result.secondsPerByte, 0)))
 	}
-	transferSeconds := float64(result.loadBytes) * secondsPerByte
-	seconds := p.latencySeconds*freshness + transferSeconds
-	ageCost := p.connectionAge.observeConnection(details.GetConnectionId(), now)
-	isSilent := !p.silentSince.IsZero()
-	isSuspect := now.Before(p.penalizedUntil) || (isSilent && now.Sub(p.silentSince) > p.scheduler.getProbeDelay())
-	p.mutex.Unlock()
+	result.loadBytes = queuedBytes + length
+	result.transferTime = convertSeconds(float64(result.loadBytes) * result.secondsPerByte)
+	result.duration = result.transferTime + convertSeconds(p.latencySeconds.loadValue()*freshness)
 
-	result.transferTime, result.duration = convertSeconds(transferSeconds), convertSeconds(seconds)
-	result.cost = (baseCostSeconds + seconds) * ageCost * (1 + costJitter*rand.Float64())
-	if !peers.IsLocal(p.id) {
-		result.cost += forwardedCostSeconds
-	}
+	silence, penalizedUntil := p.getSilence(now), p.penalizedUntil.Load()
+	isSilent := silence > 0
+	isSuspect := (penalizedUntil != nil && now.Before(*penalizedUntil)) || (isSilent && silence > p.scheduler.getProbeDelay())
 	switch {
 	case state == presence.Offline:
 		result.tier = tierOffline
@@ -216,34 +205,24 @@ func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
 	return result
 }
 
-func (p *peerState) decayServedBytes(ageSeconds float64) float64 {
-	return p.servedBytes * math.Exp(-max(ageSeconds, 0)/servedLifetime.Seconds())
-}
-
-func (p *peerState) addOutstandingBytes(delta int64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.outstandingBytes += delta
-}
+func (p *peerState) addOutstandingBytes(delta int64) { p.outstandingBytes.Add(delta) }
 
 // recordDuration updates the speed estimates. A cancelled fetch has no answer, and its duration is a lower bound.
+// It may lose a concurrent update, which only skips a sample.
 func (p *peerState) recordDuration(now time.Time, predicted *estimate, elapsed time.Duration, answer *wire.ReadResponse, length int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	age := now.Sub(p.measuredAt).Seconds()
-	freshness := 1 / (1 + max(age, 0)/estimateLifetime.Seconds())
-	p.latencySeconds *= freshness
-	p.secondsPerByte *= freshness
-	p.servedBytes, p.measuredAt = p.decayServedBytes(age)+float64(length), now
+	_, freshness := p.getMeasurementAge(now)
+	latencySeconds, secondsPerByte := p.latencySeconds.loadValue()*freshness, p.secondsPerByte.loadValue()*freshness
 	if answer != nil {
-		p.reportedQueueBytes = min(max(answer.QueuedBytes, 0), maxReportedQueueBytes)
+		p.reportedQueueBytes.Store(min(max(answer.QueuedBytes, 0), maxReportedQueueBytes))
 	}
-	if loadBytes := max(predicted.loadBytes, p.reportedQueueBytes+int64(length)); loadBytes >= bulkBytes {
-		sample := max(elapsed.Seconds()-p.latencySeconds, elapsed.Seconds()/4) / float64(loadBytes)
-		p.secondsPerByte = updateAverage(p.secondsPerByte, sample)
+	if loadBytes := max(predicted.loadBytes, p.reportedQueueBytes.Load()+int64(length)); loadBytes >= bulkBytes {
+		secondsPerByte = updateAverage(secondsPerByte, max(elapsed.Seconds()-latencySeconds, elapsed.Seconds()/4)/float64(loadBytes))
 	} else {
-		p.latencySeconds = updateAverage(p.latencySeconds, max(elapsed-predicted.transferTime, 0).Seconds())
+		latencySeconds = updateAverage(latencySeconds, max(elapsed-predicted.transferTime, 0).Seconds())
 	}
+	p.latencySeconds.storeValue(latencySeconds)
+	p.secondsPerByte.storeValue(secondsPerByte)
+	p.measuredAt.Store(int64(now.Sub(p.scheduler.startedAt)))
 }
 
 func updateAverage(average, sample float64) float64 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -35,7 +36,10 @@ func (g *Gateway) fetchFromOwner(ctx context.Context, shared *response, chunks c
 	if owner == nil {
 		return nil
 	}
-	request := &wire.ReadSegmentRequest{Sha256: shared.key.sha256[:], Offset: chunks.getPlainOffset(), Length: chunks.getPlainLength(file.size)}
+	request := &wire.ReadSegmentRequest{
+		Sha256: shared.key.sha256[:], Offset: chunks.getPlainOffset(), Length: chunks.getPlainLength(file.size),
+		ReadDeadlineMs: encodeDeadline(time.Now(), shared.deadline),
+	}
 	_, data, err := wire.ReadSegment.CallWithPayload(ctx, owner, request, nil)
 	if err != nil || int64(len(data)) != request.Length {
 		return nil
@@ -52,7 +56,7 @@ func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentReq
 		return nil, nil, link.Errorf(link.CodeInvalid, "sha256 has %d bytes and length is %d; expected 32 bytes and 0 to %d",
 			len(request.Sha256), request.Length, segmentBytes)
 	}
-	content, err := g.readContent(ctx, [32]byte(request.Sha256), request.Offset, request.Length, originGateway)
+	content, err := g.readContent(inheritDeadline(ctx, request.ReadDeadlineMs), [32]byte(request.Sha256), request.Offset, request.Length, originGateway)
 	if err != nil {
 		return nil, nil, link.Errorf(link.CodeUnavailable, "%w", err)
 	}

@@ -257,7 +257,7 @@ func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTa
 				continue
 			}
 			predicted := target.peer.estimateFetch(time.Now(), s.file.SealedSize)
-			rank := []int64{1, int64(predicted.tier), int64(remaining), int64(convertSeconds(predicted.cost))}
+			rank := []int64{1, int64(predicted.tier), int64(remaining), int64(convertSeconds(predicted.drawCost()))}
 			if target.hasCopy {
 				rank[0] = 0
 			}
