@@ -80,16 +80,22 @@ func (x *FileIndex) Close() {
 	x.entries = nil
 }
 
-// Find returns a file as the replica has published it.
-func (x *FileIndex) Find(fileID *crypt.FileID) (LiveFile, error) {
+// FindInMemory returns a file that the index has, without I/O. An absent result proves nothing.
+func (x *FileIndex) FindInMemory(fileID *crypt.FileID) LiveFile {
 	x.mutex.RLock()
 	entry, ok := x.entries[makeIndexKey(fileID[:])]
 	x.mutex.RUnlock()
-	if ok {
-		packed := joinWords(entry.generationAndSize)
-		if file := x.shard.getLiveFile(joinWords(entry.volumeID), packed>>sizeBits, int64(packed%(1<<sizeBits))); file.Volume != nil {
-			return file, nil
-		}
+	if !ok {
+		return LiveFile{}
+	}
+	packed := joinWords(entry.generationAndSize)
+	return x.shard.getLiveFile(joinWords(entry.volumeID), packed>>sizeBits, int64(packed%(1<<sizeBits)))
+}
+
+// Find returns a file as the replica has published it.
+func (x *FileIndex) Find(fileID *crypt.FileID) (LiveFile, error) {
+	if file := x.FindInMemory(fileID); file.Volume != nil {
+		return file, nil
 	}
 	file, err := x.shard.FindFile(x.database, fileID)
 	if file.Volume != nil {

@@ -116,6 +116,10 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	deliverMethod.Handle(mux, h.handleDeliver)
+	deliverMethod.HandleInline(mux, func(request *consensuspb.DeliverRequest) (*consensuspb.Empty, []byte, error) {
+		response, err := h.handleDeliver(h.ctx, request)
+		return response, nil, err
+	})
 	surveyMethod.Handle(mux, h.handleSurvey)
 	snapshotMethod.HandleWithPayload(mux, h.handleSnapshotChunk)
 	return h, nil

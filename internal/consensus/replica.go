@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -96,14 +97,15 @@ func (r *replica) runLoop() (err error) {
 	}()
 	r.writer.start(&r.goroutines, r.writeLog)
 	r.applier.start(&r.goroutines, r.applyEntries)
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
 	r.startSurveyIfDue()
 	for err == nil && r.tombstone == nil {
 		select {
 		case <-r.ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(syncutil.GetTimeToTick(tickInterval))
 			r.handleTick()
 		case <-r.wakeup:
 		case message := <-r.inbox:

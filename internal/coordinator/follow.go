@@ -81,7 +81,7 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-root.Changed:
-		case <-time.After(followInterval):
+		case <-time.After(syncutil.GetTimeToTick(followInterval)):
 		}
 	}
 }

@@ -76,6 +76,26 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 
 // lookUpBatch answers from the local replicas. It does not find the files of other shards.
 func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
+	return c.answerBatch(request, c.findFile)
+}
+
+// lookUpBatchInline answers a batch whose files are all in memory.
+func (c *coordinator) lookUpBatchInline(request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, []byte, error) {
+	response, err := c.answerBatch(request, func(index *catalog.FileIndex, _ uint32, id *crypt.FileID) (catalog.LiveFile, error) {
+		if index != nil {
+			if file := index.FindInMemory(id); file.Volume != nil {
+				return file, nil
+			}
+		}
+		return catalog.LiveFile{}, link.ErrWouldBlock
+	})
+	return response, nil, err
+}
+
+// fileFinder finds a file of a shard, whose index is nil unless this coordinator leads it.
+type fileFinder func(index *catalog.FileIndex, shard uint32, id *crypt.FileID) (catalog.LiveFile, error)
+
+func (c *coordinator) answerBatch(request *wire.LookupBatchRequest, findFile fileFinder) (*wire.LookupBatchResponse, error) {
 	fileCount, err := request.CountFiles()
 	if err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
@@ -87,7 +107,8 @@ func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRe
 	var holders [typicalHolderCount]uint64
 	for index := range fileCount {
 		id := request.GetFileID(index)
-		file, err := c.findFile(indexes, wire.GetFileShard(*id, request.ShardCount), id)
+		shard := wire.GetFileShard(*id, request.ShardCount)
+		file, err := findFile(indexes[shard], shard, id)
 		if err != nil {
 			return nil, err
 		}
@@ -97,8 +118,8 @@ func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRe
 	return response, nil
 }
 
-func (c *coordinator) findFile(indexes map[uint32]*catalog.FileIndex, shard uint32, id *crypt.FileID) (catalog.LiveFile, error) {
-	if index := indexes[shard]; index != nil {
+func (c *coordinator) findFile(index *catalog.FileIndex, shard uint32, id *crypt.FileID) (catalog.LiveFile, error) {
+	if index != nil {
 		return index.Find(id)
 	}
 	if group := c.getShardGroup(shard); group != nil {
@@ -139,7 +160,7 @@ func (c *coordinator) maintainIndex(ctx context.Context, group *consensus.Group)
 	defer c.setIndex(shard, nil)
 	err := index.Fill(ctx)
 	c.config.Logger.Info("indexed files", "shard", shard, "files", index.CountFiles(), "duration", time.Since(start).Round(time.Millisecond))
-	for err == nil && syncutil.Sleep(ctx, indexSweepInterval) {
+	for err == nil && syncutil.Sleep(ctx, syncutil.GetTimeToTick(indexSweepInterval)) {
 		err = index.RemoveDeleted()
 	}
 	if err != nil && ctx.Err() == nil {

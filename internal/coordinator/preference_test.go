@@ -7,13 +7,16 @@ import (
 )
 
 func TestReadyVoterIsPreferred(t *testing.T) {
-	for ready, expected := range map[string]string{"": "abc", "abc": "abc", "bc": "cab", "b": "bca", "x": "abc"} {
-		isReady := map[string]bool{}
-		for address := range strings.SplitSeq(ready, "") {
-			isReady[address] = true
-		}
-		if actual := preferReady([]string{"a", "b", "c"}, "c", isReady); !slices.Equal(actual, strings.Split(expected, "")) {
-			t.Errorf("with %q ready, the voters are %v; expected %s", ready, actual, expected)
+	for _, test := range []struct{ ready, expectedVoters, expectedChecks string }{
+		{"", "abc", "acabc"}, {"abc", "abc", "a"}, {"bc", "cab", "ac"}, {"b", "bca", "acab"},
+	} {
+		checks := ""
+		voters := preferReady([]string{"a", "b", "c"}, "c", func(address string) bool {
+			checks += address
+			return strings.Contains(test.ready, address)
+		})
+		if !slices.Equal(voters, strings.Split(test.expectedVoters, "")) || checks != test.expectedChecks {
+			t.Errorf("with %q ready, the voters are %v after checks of %q; expected %q after %q", test.ready, voters, checks, test.expectedVoters, test.expectedChecks)
 		}
 	}
 }

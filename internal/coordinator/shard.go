@@ -15,6 +15,7 @@ import (
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
+	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
 	handleOnLeader(c, mux, wire.CommitUpload, (*shardleader.Leader).CommitUpload)
 	handleOnLeader(c, mux, wire.RenewUpload, (*shardleader.Leader).RenewUpload)

@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -118,15 +119,16 @@ func ConvertSettings(settings *wire.Settings) policy.Settings {
 
 // Run follows the source until ctx ends. changedPeers names the peers whose presence changed.
 func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, struct{}]) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
 	var observationVersion uint64
 	var lastScan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(syncutil.GetTimeToTick(tickInterval))
 		case <-changedPeers.Ready():
 		}
 		r.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -114,8 +115,8 @@ func (m *maintenance) run(ctx context.Context) {
 	defer m.forgetAllAudits()
 	defer m.tasks.Wait()
 	defer close(m.stopped)
-	ticker, sweepTicker := time.NewTicker(maintenanceInterval), time.NewTicker(sweepInterval)
-	defer ticker.Stop()
+	timer, sweepTicker := time.NewTimer(maintenanceInterval), time.NewTicker(sweepInterval)
+	defer timer.Stop()
 	defer sweepTicker.Stop()
 	for {
 		select {
@@ -124,7 +125,8 @@ func (m *maintenance) run(ctx context.Context) {
 		case event := <-m.events:
 			event()
 			m.startInventories(ctx)
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(syncutil.GetTimeToTick(maintenanceInterval))
 			m.applyChanges()
 			m.startInventories(ctx)
 			m.startVolumeTasks(ctx)
