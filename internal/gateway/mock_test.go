@@ -469,7 +469,10 @@ func (c *mockCluster) setHolders(file testFile, peerIDs, otherPeerIDs []uint64) 
 
 // startGateway returns a gateway that has its lease. The cleanup checks that every reservation was released.
 func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
-	config.Key, config.Peers, config.Cluster, config.SpoolDirectory = c.key, c, c, t.TempDir()
+	config.Key, config.Peers, config.SpoolDirectory = c.key, c, t.TempDir()
+	if config.Cluster == nil {
+		config.Cluster = c
+	}
 	config.Metrics, config.Logger = prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	g, err := New(config)
 	if err != nil {

@@ -41,6 +41,12 @@ func (s Size) Validate(settings *wire.Settings) error {
 	return nil
 }
 
+// GetFileID returns the ID of a shard's generated file at an index.
+func (s Size) GetFileID(directory *wire.Directory, shard uint32, index uint64) crypt.FileID {
+	file, _ := newShardLayout(s, directory, shard).getFile(index)
+	return crypt.FileID(file.FileId)
+}
+
 // shardLayout computes any record of one shard from its index, so that neither filling nor checking needs a table.
 type shardLayout struct {
 	catalog.BulkShard
