@@ -86,9 +86,10 @@ var (
 
 // Methods that a shard's leader serves for names.
 var (
-	ApplyName = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
-	GetNames  = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
-	ScanNames = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
+	ApplyName  = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
+	GetNames   = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
+	ScanNames  = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
+	WatchNames = link.Method[WatchNamesRequest, WatchNamesResponse]{ID: 153, Name: "WatchNames"}
 )
 
 // Methods that the dashboard calls: two on any coordinator, one on a shard's leader, and one on a gateway.

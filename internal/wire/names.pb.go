@@ -1381,7 +1381,9 @@ func (x *GetNamesRequest) GetKeys() [][]byte {
 type GetNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded record for each key; empty when there is none.
-	Values        [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Values [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	// A gateway may cache the objects unless it has applied a later cursor. Absent while one of them is being changed.
+	Cursor        *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1421,13 @@ func (*GetNamesResponse) Descriptor() ([]byte, []int) {
 func (x *GetNamesResponse) GetValues() [][]byte {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *GetNamesResponse) GetCursor() *NameCursor {
+	if x != nil {
+		return x.Cursor
 	}
 	return nil
 }
@@ -1563,6 +1572,255 @@ func (x *ScanNamesResponse) GetIsTruncated() bool {
 	return false
 }
 
+// NameCursor is a position in a leader's sequence of revoked names.
+type NameCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and not zero for each term.
+	TermId          uint64 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	RevocationCount uint64 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NameCursor) Reset() {
+	*x = NameCursor{}
+	mi := &file_wire_names_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameCursor) ProtoMessage() {}
+
+func (x *NameCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
+func (*NameCursor) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NameCursor) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *NameCursor) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+// WatchNamesRequest confirms that the gateway has dropped the names before cursor from its cache, waits briefly for
+// more, and renews the gateway's lease on its other names.
+type WatchNamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Random for each start of the gateway.
+	GatewayId uint64      `protobuf:"fixed64,2,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	Cursor    *NameCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// True answers without waiting; a gateway without a lease sets it.
+	Immediate     bool `protobuf:"varint,4,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchNamesRequest) Reset() {
+	*x = WatchNamesRequest{}
+	mi := &file_wire_names_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchNamesRequest) ProtoMessage() {}
+
+func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
+func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WatchNamesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WatchNamesRequest) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *WatchNamesRequest) GetCursor() *NameCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *WatchNamesRequest) GetImmediate() bool {
+	if x != nil {
+		return x.Immediate
+	}
+	return false
+}
+
+type WatchNamesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor *NameCursor            `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The names between the two cursors.
+	Names []*RevokedName `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// True when they cannot be listed: the gateway drops all of this shard's names.
+	DropAll bool `protobuf:"varint,3,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
+	// Counted from when the gateway sent the request, and valid once it has applied this response.
+	LeaseMs       int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchNamesResponse) Reset() {
+	*x = WatchNamesResponse{}
+	mi := &file_wire_names_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchNamesResponse) ProtoMessage() {}
+
+func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
+func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchNamesResponse) GetCursor() *NameCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *WatchNamesResponse) GetNames() []*RevokedName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *WatchNamesResponse) GetDropAll() bool {
+	if x != nil {
+		return x.DropAll
+	}
+	return false
+}
+
+func (x *WatchNamesResponse) GetLeaseMs() int64 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+type RevokedName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedName) Reset() {
+	*x = RevokedName{}
+	mi := &file_wire_names_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedName) ProtoMessage() {}
+
+func (x *RevokedName) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
+func (*RevokedName) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RevokedName) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RevokedName) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 var File_wire_names_proto protoreflect.FileDescriptor
 
 const file_wire_names_proto_rawDesc = "" +
@@ -1683,9 +1941,10 @@ const file_wire_names_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"*\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"]\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
-	"\x06values\x18\x01 \x03(\fR\x06values\"\x8a\x01\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\"\x8a\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
@@ -1695,7 +1954,25 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated*\xba\x01\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"P\n" +
+	"\n" +
+	"NameCursor\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12)\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x99\x01\n" +
+	"\x11WatchNamesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x121\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12\x1c\n" +
+	"\timmediate\x18\x04 \x01(\bR\timmediate\"\xaf\x01\n" +
+	"\x12WatchNamesResponse\x121\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x120\n" +
+	"\x05names\x18\x02 \x03(\v2\x1a.holdfast.wire.RevokedNameR\x05names\x12\x19\n" +
+	"\bdrop_all\x18\x03 \x01(\bR\adropAll\x12\x19\n" +
+	"\blease_ms\x18\x04 \x01(\x03R\aleaseMs\"7\n" +
+	"\vRevokedName\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key*\xba\x01\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12NAME_TABLE_BUCKETS\x10B\x12\x16\n" +
@@ -1718,30 +1995,34 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_names_proto_goTypes = []any{
-	(NameTable)(0),            // 0: holdfast.wire.NameTable
-	(BucketRecord_State)(0),   // 1: holdfast.wire.BucketRecord.State
-	(ChangeName_Kind)(0),      // 2: holdfast.wire.ChangeName.Kind
-	(NameResult_Status)(0),    // 3: holdfast.wire.NameResult.Status
-	(*BucketRecord)(nil),      // 4: holdfast.wire.BucketRecord
-	(*ObjectRecord)(nil),      // 5: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),      // 6: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),    // 7: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),   // 8: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),     // 9: holdfast.wire.FileReference
-	(*NameCommand)(nil),       // 10: holdfast.wire.NameCommand
-	(*SetBucket)(nil),         // 11: holdfast.wire.SetBucket
-	(*ChangeName)(nil),        // 12: holdfast.wire.ChangeName
-	(*NameCondition)(nil),     // 13: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),   // 14: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),  // 15: holdfast.wire.SettleReferences
-	(*NameResult)(nil),        // 16: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),  // 17: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),   // 18: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),  // 19: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),  // 20: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil), // 21: holdfast.wire.ScanNamesResponse
+	(NameTable)(0),             // 0: holdfast.wire.NameTable
+	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
+	(ChangeName_Kind)(0),       // 2: holdfast.wire.ChangeName.Kind
+	(NameResult_Status)(0),     // 3: holdfast.wire.NameResult.Status
+	(*BucketRecord)(nil),       // 4: holdfast.wire.BucketRecord
+	(*ObjectRecord)(nil),       // 5: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),       // 6: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),     // 7: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),    // 8: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),      // 9: holdfast.wire.FileReference
+	(*NameCommand)(nil),        // 10: holdfast.wire.NameCommand
+	(*SetBucket)(nil),          // 11: holdfast.wire.SetBucket
+	(*ChangeName)(nil),         // 12: holdfast.wire.ChangeName
+	(*NameCondition)(nil),      // 13: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),    // 14: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),   // 15: holdfast.wire.SettleReferences
+	(*NameResult)(nil),         // 16: holdfast.wire.NameResult
+	(*ApplyNameRequest)(nil),   // 17: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),    // 18: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),   // 19: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),   // 20: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),  // 21: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),         // 22: holdfast.wire.NameCursor
+	(*WatchNamesRequest)(nil),  // 23: holdfast.wire.WatchNamesRequest
+	(*WatchNamesResponse)(nil), // 24: holdfast.wire.WatchNamesResponse
+	(*RevokedName)(nil),        // 25: holdfast.wire.RevokedName
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -1767,11 +2048,15 @@ var file_wire_names_proto_depIdxs = []int32{
 	4,  // 20: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
 	9,  // 21: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
 	10, // 22: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 23: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 24: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 25: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	25, // 26: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -1792,7 +2077,7 @@ func file_wire_names_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
