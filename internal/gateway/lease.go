@@ -29,7 +29,7 @@ type shard struct {
 	index   uint32
 	reports *reportQueue
 
-	leaseExpiry atomic.Pointer[time.Time]
+	lease syncutil.Lease
 	// cacheVersion increases when the shard's cached locations are all dropped.
 	cacheVersion atomic.Uint64
 	// isLeaderUnreachable is set while requests for a new lease fail.
@@ -65,11 +65,7 @@ func (s *shard) getLeader() link.Caller {
 // hasLease reports whether this gateway has applied every delete that the shard has acknowledged so far.
 func (s *shard) hasLease() bool { return s.hasLeaseAt(time.Now()) }
 
-func (s *shard) hasLeaseAt(now time.Time) bool {
-	expiry := s.leaseExpiry.Load()
-	// The monotonic clock runs while the process is stopped, but only the wall clock runs while the machine is suspended.
-	return expiry != nil && now.Before(*expiry) && now.UnixNano() < expiry.UnixNano()
-}
+func (s *shard) hasLeaseAt(now time.Time) bool { return s.lease.IsValidAt(now) }
 
 func (g *Gateway) countLeases() (count int64) {
 	if shards := g.shards.Load(); shards != nil {
@@ -100,8 +96,7 @@ func (s *shard) watchDeletes() {
 		cancel()
 		if err == nil {
 			s.applyDeletes(answer)
-			expiry := sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond)
-			s.leaseExpiry.Store(&expiry)
+			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
 			if s.isLeaderUnreachable.Swap(false) {
 				g.logger.Info("shard leader is reachable", "shard", s.index)
 			}

@@ -62,6 +62,10 @@ type Leader struct {
 	Config
 	random *rand.Rand
 	leases *leaseTable
+	names  *nameLeases
+	// term is the context of Run, and is set before hasStarted is closed.
+	term       context.Context
+	hasStarted chan struct{}
 	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
 	growSemaphore chan struct{}
 	maintenance   *maintenance
@@ -78,7 +82,8 @@ type Leader struct {
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
 func New(config Config) *Leader {
 	l := &Leader{
-		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(), growSemaphore: make(chan struct{}, 1),
+		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
+		hasStarted: make(chan struct{}), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
 	l.Roster.Read(func(table *roster.Table) {
@@ -89,7 +94,17 @@ func New(config Config) *Leader {
 }
 
 // Run maintains the shard's volumes until ctx ends, and returns once its tasks have.
-func (l *Leader) Run(ctx context.Context) { l.maintenance.run(ctx) }
+func (l *Leader) Run(ctx context.Context) {
+	l.term = ctx
+	close(l.hasStarted)
+	l.maintenance.run(ctx)
+}
+
+// waitForTerm returns a context that ends with the term. A command proposed with it is appended only in this term.
+func (l *Leader) waitForTerm() context.Context {
+	<-l.hasStarted
+	return l.term
+}
 
 // plan calls visit with exclusive use of the planner, the open volumes and the pending uploads.
 func (l *Leader) plan(visit func(*roster.Table)) {

@@ -16,9 +16,7 @@ import (
 
 const (
 	// leaseDuration outlasts a renewal interval plus an election, so that a failover leaves the caches in use.
-	leaseDuration = 4 * time.Second
-	// leaseWait is how long the leader assumes that a lease lasts; the margin covers clock rates that differ.
-	leaseWait          = leaseDuration + leaseDuration/10
+	leaseDuration      = 4 * time.Second
 	leaseRenewInterval = time.Second
 	// maxListedDeletes is the most deletes in one response; a gateway that is further behind drops its cache.
 	maxListedDeletes = 16384
@@ -26,25 +24,29 @@ const (
 
 type lease struct {
 	expiry time.Time
-	// deleteCount is the number of the shard's deletes that the gateway has confirmed.
-	deleteCount uint64
+	// revocationCount is the number of revocations that the gateway has confirmed.
+	revocationCount uint64
 }
 
-// leaseTable records which gateways may be serving this shard's files from their caches.
+// leaseTable records which gateways may be serving this shard's files, or names, from their caches. A revocation is
+// a file's delete, or a coming change to a name.
 type leaseTable struct {
+	// wait is how long the leader assumes that a lease lasts; the margin covers clock rates that differ.
+	wait time.Duration
 	// inheritedExpiry is when the leases of earlier leaders have all ended.
 	inheritedExpiry time.Time
 
 	mutex  sync.Mutex
 	leases map[uint64]lease
-	// confirmed and deleted are closed and replaced at each confirmation and each delete.
-	confirmed, deleted chan struct{}
+	// confirmed and revoked are closed and replaced at each confirmation and each revocation.
+	confirmed, revoked chan struct{}
 }
 
-func newLeaseTable() *leaseTable {
+func newLeaseTable(duration time.Duration) *leaseTable {
+	wait := duration + duration/10
 	return &leaseTable{
-		inheritedExpiry: time.Now().Add(leaseWait), leases: map[uint64]lease{},
-		confirmed: make(chan struct{}), deleted: make(chan struct{}),
+		wait: wait, inheritedExpiry: time.Now().Add(wait), leases: map[uint64]lease{},
+		confirmed: make(chan struct{}), revoked: make(chan struct{}),
 	}
 }
 
@@ -53,37 +55,37 @@ func broadcast(channel *chan struct{}) {
 	*channel = make(chan struct{})
 }
 
-// confirm records a gateway's progress, and returns a channel that the next delete closes.
-func (t *leaseTable) confirm(gatewayID, deleteCount uint64) <-chan struct{} {
+// confirm records a gateway's progress, and returns a channel that the next revocation closes.
+func (t *leaseTable) confirm(gatewayID, revocationCount uint64) <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current := t.leases[gatewayID]; deleteCount > current.deleteCount {
-		t.leases[gatewayID] = lease{current.expiry, deleteCount}
+	if current := t.leases[gatewayID]; revocationCount > current.revocationCount {
+		t.leases[gatewayID] = lease{current.expiry, revocationCount}
 		broadcast(&t.confirmed)
 	}
-	return t.deleted
+	return t.revoked
 }
 
 func (t *leaseTable) renew(gatewayID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	t.leases[gatewayID] = lease{now.Add(leaseWait), t.leases[gatewayID].deleteCount}
+	t.leases[gatewayID] = lease{now.Add(t.wait), t.leases[gatewayID].revocationCount}
 	maps.DeleteFunc(t.leases, func(_ uint64, other lease) bool { return now.After(other.expiry) })
 }
 
-// waitForGateways returns once no gateway can serve any of the first deleteCount deleted files from its cache.
-// A lease that is granted after this call comes with those deletes, so only the current expiry times matter.
-func (t *leaseTable) waitForGateways(ctx context.Context, deleteCount uint64) error {
+// waitForGateways returns once no gateway can serve from its cache what the first revocationCount revocations name.
+// A lease that is granted after this call comes with those revocations, so only the current expiry times matter.
+func (t *leaseTable) waitForGateways(ctx context.Context, revocationCount uint64) error {
 	t.mutex.Lock()
-	broadcast(&t.deleted)
+	broadcast(&t.revoked)
 	leases := maps.Clone(t.leases)
 	t.mutex.Unlock()
 	for {
 		deadline := t.inheritedExpiry
 		t.mutex.Lock()
 		for gatewayID, earlier := range leases {
-			if t.leases[gatewayID].deleteCount < deleteCount && earlier.expiry.After(deadline) {
+			if t.leases[gatewayID].revocationCount < revocationCount && earlier.expiry.After(deadline) {
 				deadline = earlier.expiry
 			}
 		}

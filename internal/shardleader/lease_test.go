@@ -7,7 +7,7 @@ import (
 )
 
 func TestDeleteWaitsForLeases(t *testing.T) {
-	const gatewayID = 7
+	const gatewayID, leaseWait = 7, leaseDuration + leaseDuration/10
 	renewForever := func(t *testing.T, table *leaseTable) {
 		for t.Context().Err() == nil {
 			table.renew(gatewayID)
@@ -34,7 +34,7 @@ func TestDeleteWaitsForLeases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				table := newLeaseTable()
+				table := newLeaseTable(leaseDuration)
 				time.Sleep(test.age)
 				if test.gateway != nil {
 					table.renew(gatewayID)

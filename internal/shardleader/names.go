@@ -18,13 +18,53 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: request.Command}})
+	if change := request.Command.GetChangeName(); change.GetKind() == wire.ChangeName_KIND_PUT || change.GetKind() == wire.ChangeName_KIND_DELETE {
+		return l.changeObject(ctx, request.Command)
+	}
+	return l.proposeName(ctx, request.Command)
+}
+
+func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
+	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 	return result.Name, err
+}
+
+// changeObject revokes the object that a command may replace, and then commits the command.
+func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
+	change := command.GetChangeName()
+	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+	isConcurrent, finish := l.names.beginChange(string(key))
+	defer finish()
+	var current *wire.GetNamesResponse
+	if err := l.Group.View(func(reader pebble.Reader) (err error) {
+		current, err = catalog.GetNames(reader, [][]byte{key})
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// A concurrent change that found the key absent may replace this command's object without a revocation of its own.
+	if isConcurrent || len(current.Values[0]) > 0 {
+		if err := l.names.revokeName(ctx, &wire.RevokedName{Bucket: change.Bucket, Key: change.Key}); err != nil {
+			return nil, err
+		}
+	}
+	// The key must stay uncacheable until the outcome is known, so only the term's end stops the wait.
+	term := l.waitForTerm()
+	result, err := l.proposeName(term, command)
+	if err != nil && term.Err() != nil {
+		err = newTermEndedError()
+	}
+	return result, err
 }
 
 // GetNames reads records of the name tables linearizably.
 func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
-	return readCurrentState(ctx, l.Group, request.Keys, catalog.GetNames)
+	cursor := l.names.getCursor(request.Keys)
+	response, err := readCurrentState(ctx, l.Group, request.Keys, catalog.GetNames)
+	if err == nil {
+		response.Cursor = cursor
+	}
+	return response, err
 }
 
 // ScanNames reads a page of a name table linearizably.
