@@ -23,7 +23,7 @@ func TestQueueSendsEarliestDeadlineFirstAndLateMessagesLast(t *testing.T) {
 		}
 		for queue.getDemand() != (demand{}) {
 			queue.postponeLateMessages()
-			queue.fill(nil, minBatchSize, true, func(m *message) { actual = append(actual, minutes[m.callID]) })
+			queue.fill(new(batch), minBatchSize, true, func(m *message) { actual = append(actual, minutes[m.callID]) })
 		}
 		slices.Sort(minutes)
 		lateCount, _ := slices.BinarySearch(minutes, 0)

@@ -27,7 +27,7 @@ const (
 	frameHeaderSize = 4
 	envelopeSize    = 24
 	cancelBodySize  = 4
-	maxFrameData    = 32 << 10
+	maxFrameData    = 63 << 10
 	maxErrorLength  = 4 << 10
 	flagBackground  = 1
 )

@@ -45,11 +45,12 @@ func TestQueueRoundTrip(t *testing.T) {
 		var stream []byte
 		expected := make(map[uint64][]byte)
 		fill := func(budget int, allowBulk bool) {
-			batch := queue.fill(nil, budget, allowBulk, func(m *message) { expected[m.target] = source[m.callID:][:m.getSize()] })
-			if len(batch) >= budget+1<<10 {
-				t.Fatalf("batch has %d bytes with a budget of %d", len(batch), budget)
+			next := new(batch)
+			queue.fill(next, budget, allowBulk, func(m *message) { expected[m.target] = source[m.callID:][:m.getSize()] })
+			if next.size >= budget+1<<10 {
+				t.Fatalf("batch has %d bytes with a budget of %d", next.size, budget)
 			}
-			stream = append(stream, batch...)
+			stream = append(stream, slices.Concat(slices.Collect(next.listParts)...)...)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"push": func(t *rapid.T) {
@@ -97,7 +98,7 @@ func TestQueueOrder(t *testing.T) {
 	queue.push(newTestMessage(1, true, make([]byte, 10)))
 	var order []uint32
 	for queue.getDemand() != (demand{}) {
-		queue.fill(nil, minBatchSize, true, func(m *message) { order = append(order, m.callID) })
+		queue.fill(new(batch), minBatchSize, true, func(m *message) { order = append(order, m.callID) })
 	}
 	if expected := []uint32{1, 2, 3, 4, 5}; !slices.Equal(order, expected) {
 		t.Errorf("messages finished in order %v; expected %v", order, expected)
@@ -145,9 +146,18 @@ func FuzzFrame(f *testing.F) {
 	}
 	m := newTestMessage(1, false, make([]byte, 300))
 	f.Add(append(m.appendFrame(m.appendFrame(nil, 100), 200), byte(frameCancel), 0, 0, 4, 0, 0, 0, 1, byte(framePing), 0, 0, 0))
+	f.Add(slices.Concat(newTestMessage(1, false, nil).appendFrame(nil, 0), []byte{byte(frameCancel), 0, 0, 4, 0, 0, 0, 1}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		uplink := NewUplink(0)
-		conn := decodeFrames(input, Options{Handler: echoHandler, MaxMessageSize: 1 << 16, MaxConcurrentRequests: 4, Uplink: uplink})
+		mux := NewMux()
+		mux.register(0, echoHandler)
+		mux.registerInline(0, func(ctx context.Context, request Request) (Response, error) {
+			if len(request.Header)%2 == 1 {
+				return Response{}, ErrWouldBlock
+			}
+			return echoHandler(ctx, request)
+		})
+		conn := decodeFrames(input, Options{Handler: mux, MaxMessageSize: 1 << 16, MaxConcurrentRequests: 4, Uplink: uplink})
 		if conn.admission.count != 0 || conn.admission.size != 0 || len(conn.incoming) != 0 || uplink.GetQueuedBytes() != 0 {
 			t.Errorf("closed connection has admission %+v and %d queued bytes", conn.admission, uplink.GetQueuedBytes())
 		}

@@ -37,6 +37,12 @@ func (m *message) setBody(header, payload []byte) {
 
 // appendFrame appends a frame with the message's next dataSize bytes.
 func (m *message) appendFrame(dst []byte, dataSize int) []byte {
+	dst, payload := m.beginFrame(dst, dataSize)
+	return append(dst, payload...)
+}
+
+// beginFrame is appendFrame, but returns the frame's part of the payload instead of appending it.
+func (m *message) beginFrame(dst []byte, dataSize int) (extended, payload []byte) {
 	if m.sentSize == 0 {
 		dst = appendEnvelope(appendFrameHeader(dst, m.kind, m.getLane(), envelopeSize+dataSize), &m.envelope)
 	} else {
@@ -44,7 +50,7 @@ func (m *message) appendFrame(dst []byte, dataSize int) []byte {
 	}
 	header, payload := sliceBody(m.header, m.payload, m.sentSize, m.sentSize+dataSize)
 	m.sentSize += dataSize
-	return append(append(dst, header...), payload...)
+	return append(dst, header...), payload
 }
 
 // sliceBody returns the bytes from start to end of the concatenation of header and payload.
@@ -137,7 +143,7 @@ func (q *sendQueue) remove(m *message) {
 		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
 	}
 	q.addQueuedBytes(m, m.sentSize-m.getSize())
-	if m.isPooled {
+	if m.isPooled && m.sentSize == 0 { // Otherwise a batch may refer to the payload.
 		bufferpool.Put(m.payload)
 	}
 	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
@@ -161,37 +167,39 @@ func (q *sendQueue) addQueuedBytes(m *message, delta int) {
 
 // fill appends frames to the empty batch until it has about budget bytes; it exceeds the budget by less than 1 KiB.
 // It calls onSent for each message that it finishes.
-func (q *sendQueue) fill(batch []byte, budget int, allowBulk bool, onSent func(*message)) []byte {
+func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*message)) {
 	if len(q.control) > budget {
-		batch, q.control = append(batch, q.control[:budget]...), q.control[budget:]
-		return batch
+		b.appendBytes(q.control[:budget])
+		q.control = q.control[budget:]
+		return
 	}
-	batch, q.control = append(batch, q.control...), nil
+	b.appendBytes(q.control)
+	q.control = nil
 
 	smallBudget := budget
 	if allowBulk && q.getDemand().hasBulk() {
 		smallBudget /= 2
 	}
-	for len(batch) < smallBudget && q.lanes[smallLane].head != nil {
-		batch = q.appendFrame(batch, smallLane, maxSmallMessageSize, onSent)
+	for b.size < smallBudget && q.lanes[smallLane].head != nil {
+		q.appendFrame(b, smallLane, maxSmallMessageSize, onSent)
 	}
-	for allowBulk && len(batch) < budget && q.getDemand().hasBulk() {
-		dataLimit := min(max(budget-len(batch)-frameHeaderSize, minFrameData), maxFrameData)
-		batch = q.appendFrame(batch, q.selectBulkLane(), dataLimit, onSent)
+	for allowBulk && b.size < budget && q.getDemand().hasBulk() {
+		q.appendFrame(b, q.selectBulkLane(), min(max(budget-b.size, minFrameData), maxFrameData), onSent)
 	}
-	return batch
 }
 
-func (q *sendQueue) appendFrame(batch []byte, lane uint8, dataLimit int, onSent func(*message)) []byte {
+func (q *sendQueue) appendFrame(b *batch, lane uint8, dataLimit int, onSent func(*message)) {
 	m := q.lanes[lane].head
-	dataSize := min(m.getSize()-m.sentSize, dataLimit)
-	batch = m.appendFrame(batch, dataSize)
+	dataSize := m.getSize() - m.sentSize
+	if dataSize >= dataLimit+minFrameData { // A short tail does not get a frame and a write of its own.
+		dataSize = dataLimit
+	}
+	b.appendFrame(m, dataSize)
 	q.addQueuedBytes(m, -dataSize)
 	if m.sentSize == m.getSize() {
 		q.remove(m)
 		onSent(m)
 	}
-	return batch
 }
 
 // selectBulkLane returns the next occupied bulk lane, or the one with the earliest deadline. At least one must exist.

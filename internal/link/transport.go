@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// A TLS 1.3 record carries up to recordSize bytes, and is recordOverhead bytes longer.
+	recordSize, recordOverhead = 16 << 10, 22
 	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
 	writeTimeout = time.Minute
 	// maxPendingRecordBytes bounds the records that TLS writes between two batches.
@@ -112,15 +114,15 @@ func (t *transport) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// startBatch writes batch to stream, which writes to t, and sends as much of the result as needs no wait.
+// startBatch writes next to stream, which writes to t, and sends as much of the result as needs no wait.
 // If unsent is not empty afterwards, finishBatch must be called next.
-func (t *transport) startBatch(stream io.Writer, batch []byte) error {
+func (t *transport) startBatch(stream io.Writer, next *batch) error {
 	t.unsentBuffer = bufferPool.Get().(*[bufferSize]byte)
 	t.recordsMu.Lock()
 	t.records = append(t.unsentBuffer[:0], t.records...)
 	t.recordsMu.Unlock()
 
-	_, err := stream.Write(batch)
+	err := next.writeParts(stream)
 
 	t.recordsMu.Lock()
 	t.unsent, t.records = t.records, nil

@@ -72,11 +72,16 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 		u.updatedAt = now
 	}
 	share.isBackground, share.deadline = !waiting.foreground, waiting.deadline
-	requiredTokens := 0.0
+	bulkTokens := 0.0
+	if share.isBackground && u.getRank(share) > u.turnCount {
+		// A foreground share is no waiter while it writes. Tokens accumulate only if it does not need them.
+		bulkTokens = 2 * minUplinkDelay.Seconds() * u.rate
+	}
+	requiredTokens := bulkTokens
 	if waiting.urgent {
 		requiredTokens = -u.burst - float64(u.quantum)
 	}
-	allowBulk := waiting.hasBulk() && u.tokens >= 0 && u.isNext(share)
+	allowBulk := waiting.hasBulk() && u.tokens >= bulkTokens && u.isNext(share)
 	if !allowBulk && (!waiting.urgent || u.tokens < requiredTokens) {
 		if waiting.hasBulk() && !slices.Contains(u.waiters, share) {
 			u.waiters = append(u.waiters, share)

@@ -10,10 +10,10 @@ import (
 
 const (
 	// A batch is the frames of one write to the socket. Its size adapts to the link, because an urgent frame waits
-	// for the batch before it.
+	// for the batch before it. The largest fits in one 64 KiB packet of the kernel, so that it arms no pacing timer.
 	minBatchSize     = 4 << 10
 	initialBatchSize = 32 << 10
-	maxBatchSize     = 128 << 10
+	maxBatchSize     = 63 << 10
 	fastWriteTime    = 5 * time.Millisecond
 	slowWriteTime    = 50 * time.Millisecond
 
@@ -21,11 +21,11 @@ const (
 	minCallsToYield = 4
 
 	// A goroutine that has queued a message writes at most this much itself, and leaves the rest to a new goroutine.
-	maxCallerWriteBytes = maxBatchSize
+	maxCallerWriteBytes = 128 << 10
 	maxReaderWriteBytes = 2 << 20
 
-	// bufferSize leaves room for a batch's last frame, for the overhead of TLS records, and for pending records.
-	bufferSize = maxBatchSize + 2<<10 + maxPendingRecordBytes
+	// bufferSize is the length of a read from the socket. It also holds the TLS records of any batch.
+	bufferSize = 128 << 10
 )
 
 // bufferPool lends buffers for the duration of one read or write, so that an idle connection holds none.
@@ -95,9 +95,8 @@ func (c *Conn) canGrowBatchLocked() bool {
 	return len(c.outgoing)+len(c.incoming) >= minCallsToYield && c.queue.size > 0 && c.queue.size < c.batchSize/2
 }
 
-// takeBatch returns frames to write in a buffer of bufferPool, or a time to wait for the uplink, or neither when the
-// writer must stop.
-func (c *Conn) takeBatch() ([]byte, time.Duration) {
+// takeBatch returns frames to write, or a time to wait for the uplink, or neither when the writer must stop.
+func (c *Conn) takeBatch() (*batch, time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	waiting, uplink := c.queue.getDemand(), c.options.Uplink
@@ -108,34 +107,34 @@ func (c *Conn) takeBatch() ([]byte, time.Duration) {
 		return nil, 0
 	}
 	waiting.deadline = c.queue.postponeLateMessages()
-	fill := func(budget int, allowBulk bool) []byte {
-		return c.queue.fill(bufferPool.Get().(*[bufferSize]byte)[:0], budget, allowBulk, c.finishMessageLocked)
+	var next *batch
+	fill := func(budget int, allowBulk bool) int {
+		next = batchPool.Get().(*batch)
+		c.queue.fill(next, min(budget, c.batchSize), allowBulk, c.finishMessageLocked)
+		return next.computeWireSize()
 	}
 	if !uplink.isLimited() {
-		return fill(c.batchSize, true), 0
+		fill(c.batchSize, true)
+		return next, 0
 	}
-	var batch []byte
-	delay := uplink.send(&c.share, waiting, time.Now(), func(budget int, allowBulk bool) int {
-		batch = fill(min(budget, c.batchSize), allowBulk)
-		return computeWireSize(len(batch))
-	})
-	return batch, delay
+	delay := uplink.send(&c.share, waiting, time.Now(), fill)
+	return next, delay
 }
 
 // startBatch sends as much of the next batch as needs no wait. Its results are those of takeBatch.
 func (c *Conn) startBatch() (size int, delay time.Duration) {
-	batch, delay := c.takeBatch()
-	if batch == nil {
+	next, delay := c.takeBatch()
+	if next == nil {
 		return 0, delay
 	}
-	defer bufferPool.Put((*[bufferSize]byte)(batch[:bufferSize]))
-	c.isBatchFull = len(batch) >= c.batchSize
-	if err := c.transport.startBatch(c.stream, batch); err != nil {
+	defer next.release()
+	c.isBatchFull = next.size >= c.batchSize
+	if err := c.transport.startBatch(c.stream, next); err != nil {
 		c.fail(err)
 	} else if len(c.transport.unsent) == 0 {
 		c.adaptBatchSize(0)
 	}
-	return len(batch), 0
+	return next.size, 0
 }
 
 func (c *Conn) finishBatch() {
@@ -152,10 +151,4 @@ func (c *Conn) adaptBatchSize(waitTime time.Duration) {
 	} else if waitTime < fastWriteTime && c.isBatchFull {
 		c.batchSize = min(c.batchSize*2, maxBatchSize)
 	}
-}
-
-// computeWireSize returns the length of the TLS 1.3 records that carry size bytes.
-func computeWireSize(size int) int {
-	const recordSize, recordOverhead = 16 << 10, 22
-	return size + (size+recordSize-1)/recordSize*recordOverhead
 }
