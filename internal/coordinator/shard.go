@@ -26,6 +26,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, (*shardleader.Leader).GetNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
+	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }
 
