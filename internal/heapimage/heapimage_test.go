@@ -27,7 +27,7 @@ func newSample() *sample {
 	points := []point{{true, [3]float32{1, 2, 3}}, {}}
 	return &sample{
 		name: "é", points: points, empty: []point{}, names: [2][]string{{"a", ""}, nil},
-		byKey: map[[2]int32][]point{{1, 2}: points, {3, 4}: nil}, next: &point{isSet: true},
+		byKey: map[[2]int32][]point{{1, 2}: points, {3, 4}: nil}, next: &point{isSet: true}, absent: nil, none: nil,
 	}
 }
 
