@@ -173,9 +173,9 @@ func TestBackendErrors(t *testing.T) {
 
 func TestStatusAndMetrics(t *testing.T) {
 	shards := []*wire.ShardStatus{
-		{FileCount: 1, FileBytes: new(int64(200000)), CountedCopies: 8, MaxCountedCopies: 8, RepairBytesTotal: 5,
+		{FileCount: 1, FileBytes: 200000, CountedCopies: 8, MaxCountedCopies: 8, RepairBytesTotal: 5,
 			FilesByReachableCopies: []int64{1}, PeersOnline: 9, PeersKnown: 10, ChurnGroupsOnline: 4},
-		{FileCount: 3, FileBytes: new(int64(70)), CountedCopies: 12, MaxCountedCopies: 4, RepairBytesTotal: 6,
+		{FileCount: 3, FileBytes: 70, CountedCopies: 12, MaxCountedCopies: 4, RepairBytesTotal: 6,
 			FilesByReachableCopies: []int64{0, 1, 2}, PeersOnline: 8, PeersKnown: 9, ChurnGroupsOnline: 3},
 	}
 	server := startServer(t, Config{Backend: &memoryBackend{Shards: shards}})

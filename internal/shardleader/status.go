@@ -53,7 +53,7 @@ func (t *totals) add(state *volumeState, weight int64) {
 
 func (t *totals) summarize(copyLimit, activeTransfers int) *wire.ShardStatus {
 	status := &wire.ShardStatus{
-		FileCount: t.fileCount, FileBytes: proto.Int64(t.fileBytes), SealedBytes: t.sealedBytes, VolumeCount: t.volumeCount,
+		FileCount: t.fileCount, FileBytes: t.fileBytes, SealedBytes: t.sealedBytes, VolumeCount: t.volumeCount,
 		FilesByReachableCopies: slices.Clone(t.filesByReachable), ActiveTransfers: int64(activeTransfers),
 	}
 	for copyCount, fileCount := range t.filesByCounted {

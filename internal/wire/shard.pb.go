@@ -1462,7 +1462,7 @@ type ShardStatus struct {
 	// Churn groups that have an online peer which accepts copies.
 	ChurnGroupsOnline int64 `protobuf:"varint,14,opt,name=churn_groups_online,json=churnGroupsOnline,proto3" json:"churn_groups_online,omitempty"`
 	// Sum of the files' plaintext sizes, each counted once.
-	FileBytes     *int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3,oneof" json:"file_bytes,omitempty"`
+	FileBytes     int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,8 +1596,8 @@ func (x *ShardStatus) GetChurnGroupsOnline() int64 {
 }
 
 func (x *ShardStatus) GetFileBytes() int64 {
-	if x != nil && x.FileBytes != nil {
-		return *x.FileBytes
+	if x != nil {
+		return x.FileBytes
 	}
 	return 0
 }
@@ -1724,7 +1724,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x92\x05\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xfe\x04\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -1742,10 +1742,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fpeers_online\x18\f \x01(\x03R\vpeersOnline\x12\x1f\n" +
 	"\vpeers_known\x18\r \x01(\x03R\n" +
 	"peersKnown\x12.\n" +
-	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x12\"\n" +
+	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\x1e \x01(\x03H\x00R\tfileBytes\x88\x01\x01B\r\n" +
-	"\v_file_bytesB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"file_bytes\x18\x1e \x01(\x03R\tfileBytesB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once
@@ -1808,7 +1807,6 @@ func file_wire_shard_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
-	file_wire_shard_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
