@@ -17,8 +17,11 @@ func TestPackageBoundaries(t *testing.T) {
 		"internal/peer":        {"internal/catalog", "internal/consensus", "internal/gateway", "internal/hub", "internal/policy"},
 		"internal/gatewayd":    {"internal/catalog", "internal/consensus", "internal/pack", "internal/policy"},
 		"internal/coordinator": {"internal/gateway", "internal/hub", "internal/pack"},
-		"internal/catalog":     {"internal/consensus", "internal/policy"},
-		"internal/consensus":   {"internal/catalog", "internal/wire"},
+		// The checker's rules must not share the implementation's logic, and the simulator starts no process.
+		"internal/lab/check":    {"internal/catalog", "internal/gateway", "internal/names", "internal/policy", "internal/shardleader"},
+		"internal/lab/simulate": {"internal/localcluster", "internal/lab/load", "internal/lab/replay"},
+		"internal/catalog":      {"internal/consensus", "internal/policy"},
+		"internal/consensus":    {"internal/catalog", "internal/wire"},
 	} {
 		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+name).Output()
 		testutil.RequireNoError(t, err)

@@ -36,52 +36,52 @@ const (
 	departedAndReturned
 )
 
-// tally counts the peers with one label that took part in an outage, and those that stayed online.
-type tally struct{ affectedCount, stayedCount int32 }
+// outageCounts holds the numbers of peers with one label that took part in an outage, and that stayed online.
+type outageCounts struct{ affectedCount, stayedCount int32 }
 
-func (t *tally) add(e evidence) {
+func (c *outageCounts) add(e evidence) {
 	if e == stayedOnline {
-		t.stayedCount++
+		c.stayedCount++
 	} else if e != noEvidence {
-		t.affectedCount++
+		c.affectedCount++
 	}
 }
 
-func (t tally) hasFailed(share float64) bool {
-	return t.affectedCount > 0 && float64(t.affectedCount) >= share*float64(t.affectedCount+t.stayedCount)
+func (c outageCounts) hasFailed(share float64) bool {
+	return c.affectedCount > 0 && float64(c.affectedCount) >= share*float64(c.affectedCount+c.stayedCount)
 }
 
-func (t tally) getShareOf(total tally) float64 {
-	return float64(t.affectedCount) / float64(total.affectedCount)
+func (c outageCounts) getShareOf(total outageCounts) float64 {
+	return float64(c.affectedCount) / float64(total.affectedCount)
 }
 
-// findLargestFailure returns the index of the failed tally with the most affected peers, or noLabel and an empty tally.
-func findLargestFailure(tallies []tally, share float64) (label int32, largest tally) {
+// findLargestFailure returns the failed label with the most affected peers and its counts, or noLabel and zero counts.
+func findLargestFailure(counts []outageCounts, share float64) (label int32, largest outageCounts) {
 	label = noLabel
-	for index, t := range tallies {
-		if t.hasFailed(share) && t.affectedCount > largest.affectedCount {
-			label, largest = int32(index), t
+	for index, c := range counts {
+		if c.hasFailed(share) && c.affectedCount > largest.affectedCount {
+			label, largest = int32(index), c
 		}
 	}
 	return label, largest
 }
 
-// countByLabel returns one tally for each of labelCount labels.
-func (p *Population) countByLabel(evidences []evidence, labelCount int, getLabel func(*peerLabels) int32) []tally {
-	tallies := make([]tally, labelCount)
+// countByLabel returns the counts for each of labelCount labels.
+func (p *Population) countByLabel(evidences []evidence, labelCount int, getLabel func(*peerLabels) int32) []outageCounts {
+	counts := make([]outageCounts, labelCount)
 	for index, e := range evidences {
 		if label := getLabel(&p.peers[index].labels); label != noLabel {
-			tallies[label].add(e)
+			counts[label].add(e)
 		}
 	}
-	return tallies
+	return counts
 }
 
 // learnFromOutage assigns the outage's peers to one zone or one network. Only a peer's own behavior, or the failure of
 // its own network, moves it, and it leaves its previous network when it does. So no transitive chain forms.
 func (p *Population) learnFromOutage(o outage) {
 	evidences := p.collectEvidence(o)
-	var total tally
+	var total outageCounts
 	for _, e := range evidences {
 		total.add(e)
 	}
@@ -91,25 +91,25 @@ func (p *Population) learnFromOutage(o outage) {
 	networkCount := len(p.labels.networkNames)
 	networks := p.countByLabel(evidences, networkCount, (*peerLabels).getNetwork)
 	// The declared network comes first, so that a network which an earlier outage merged into another can separate.
-	network, networkTally := findLargestFailure(p.countByLabel(evidences, networkCount, func(l *peerLabels) int32 { return l.declaredNetwork }), failedNetworkShare)
-	if networkTally.getShareOf(total) < minNamingShare {
-		network, networkTally = findLargestFailure(networks, failedNetworkShare)
+	network, networkFailure := findLargestFailure(p.countByLabel(evidences, networkCount, func(l *peerLabels) int32 { return l.declaredNetwork }), failedNetworkShare)
+	if networkFailure.getShareOf(total) < minNamingShare {
+		network, networkFailure = findLargestFailure(networks, failedNetworkShare)
 	}
-	zones := p.countByLabel(evidences, len(p.labels.zoneNames), (*peerLabels).getAnchoredZone)
-	zone, zoneTally := findLargestFailure(zones, failedZoneShare)
-	isZone := zoneTally.getShareOf(total) >= minNamingShare && networkTally.getShareOf(total) < dominantShare
-	isTooLarge := total.hasFailed(maxNetworkShare) && networkTally.getShareOf(total) < dominantShare
+	zones := p.countByLabel(evidences, len(p.labels.zoneNames), (*peerLabels).getKnownZone)
+	zone, zoneFailure := findLargestFailure(zones, failedZoneShare)
+	isZone := zoneFailure.getShareOf(total) >= minNamingShare && networkFailure.getShareOf(total) < dominantShare
+	isTooLarge := total.hasFailed(maxNetworkShare) && networkFailure.getShareOf(total) < dominantShare
 	switch {
 	case isZone:
 		p.assignZone(evidences, zone, zones)
 	case isTooLarge:
 		p.assignZone(evidences, p.labels.addLearnedZone(), zones)
-	case networkTally.getShareOf(total) >= minNamingShare:
+	case networkFailure.getShareOf(total) >= minNamingShare:
 		p.assignNetwork(evidences, network, networks, true)
 	default:
 		suspects := p.countByLabel(evidences, networkCount, func(l *peerLabels) int32 { return l.suspectedNetwork.label })
-		network, networkTally = findLargestFailure(suspects, dominantShare)
-		isConfirmed := networkTally.getShareOf(total) >= minNamingShare
+		network, networkFailure = findLargestFailure(suspects, dominantShare)
+		isConfirmed := networkFailure.getShareOf(total) >= minNamingShare
 		if !isConfirmed {
 			network = p.labels.addLearnedNetwork()
 		}
@@ -119,7 +119,7 @@ func (p *Population) learnFromOutage(o outage) {
 
 // assignZone moves the affected peers into zone, and the peers that stayed online out of it unless they declare it.
 // A declaration yields only to a zone that others declare, and only for a peer that both departed and returned.
-func (p *Population) assignZone(evidences []evidence, zone int32, zones []tally) {
+func (p *Population) assignZone(evidences []evidence, zone int32, zones []outageCounts) {
 	isDeclared := p.labels.isDeclaredZone(zone)
 	for index, e := range evidences {
 		switch labels := &p.peers[index].labels; {
@@ -138,7 +138,7 @@ func (p *Population) assignZone(evidences []evidence, zone int32, zones []tally)
 // assignNetwork moves the affected peers into network, and with them the offline peers of every network that failed.
 // Unless isConfirmed, a peer whose declared network stayed online is only suspected, because a failure of the archive's
 // own connections looks the same.
-func (p *Population) assignNetwork(evidences []evidence, network int32, networks []tally, isConfirmed bool) {
+func (p *Population) assignNetwork(evidences []evidence, network int32, networks []outageCounts, isConfirmed bool) {
 	learned := learnedLabel{network, p.now}
 	for index, e := range evidences {
 		labels := &p.peers[index].labels
@@ -206,8 +206,8 @@ func (p *Population) discardChanceEvidence(o outage, evidences []evidence) {
 		return 0
 	}
 	// Chance counts the transitions at other times that would have been evidence at the outage's start or end.
-	departures := [2]chanceMeter{newChanceMeter(o.start), newChanceMeter(o.start)}
-	returns := [2]chanceMeter{newChanceMeter(o.end), newChanceMeter(o.end)}
+	departures := [2]coincidenceCounter{newCoincidenceCounter(o.start), newCoincidenceCounter(o.start)}
+	returns := [2]coincidenceCounter{newCoincidenceCounter(o.end), newCoincidenceCounter(o.end)}
 	for index := range log.peers {
 		if peer := &log.peers[index]; peer.isAbsent {
 			departures[getClass(PeerIndex(index))].add(peer.times[0])
@@ -234,33 +234,33 @@ func (p *Population) discardChanceEvidence(o outage, evidences []evidence) {
 	}
 }
 
-// chanceMeter counts events in a range of time, and in the ranges of equal length during the chanceDuration before it.
-type chanceMeter struct {
+// coincidenceCounter counts events in a range of time, and in the ranges of equal length during the chanceDuration before it.
+type coincidenceCounter struct {
 	target timeRange
 	// counts[0] is that of target.
 	counts []float64
 }
 
-func newChanceMeter(target timeRange) chanceMeter {
-	return chanceMeter{target: target, counts: make([]float64, 2+chanceDuration/(target.last-target.first))}
+func newCoincidenceCounter(target timeRange) coincidenceCounter {
+	return coincidenceCounter{target: target, counts: make([]float64, 2+chanceDuration/(target.last-target.first))}
 }
 
-func (m *chanceMeter) add(t time.Duration) {
-	if t <= m.target.last {
-		if index := int((m.target.last - t) / (m.target.last - m.target.first + 1)); index < len(m.counts) {
-			m.counts[index]++
+func (c *coincidenceCounter) add(t time.Duration) {
+	if t <= c.target.last {
+		if index := int((c.target.last - t) / (c.target.last - c.target.first + 1)); index < len(c.counts) {
+			c.counts[index]++
 		}
 	}
 }
 
 // exceedsChance compares the target's count with the number of other events that an earlier event shares its range
 // with. For independent events that is their mean count, and for probe rounds it is the size of a round.
-func (m *chanceMeter) exceedsChance() bool {
+func (c *coincidenceCounter) exceedsChance() bool {
 	var eventCount, pairCount float64
-	for _, count := range m.counts[1:] {
+	for _, count := range c.counts[1:] {
 		eventCount += count
 		pairCount += count * (count - 1)
 	}
-	expectedCount := max(pairCount/max(eventCount, 1), eventCount/float64(len(m.counts)-1))
-	return m.counts[0] > 1+minEvidenceRatio*expectedCount
+	expectedCount := max(pairCount/max(eventCount, 1), eventCount/float64(len(c.counts)-1))
+	return c.counts[0] > 1+minEvidenceRatio*expectedCount
 }

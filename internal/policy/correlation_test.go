@@ -42,7 +42,7 @@ func replayOutage(population *Population, first, end PeerIndex) {
 
 // listNetworkPeers returns the peers that have the same network as peer.
 func listNetworkPeers(population *Population, peer PeerIndex) (peers []PeerIndex) {
-	for index := range PeerIndex(population.CountPeers()) {
+	for index := range PeerIndex(population.countPeers()) {
 		if population.GetFactors(index).Network == population.GetFactors(peer).Network {
 			peers = append(peers, index)
 		}

@@ -1,5 +1,7 @@
 package policy
 
+import "slices"
+
 const (
 	// A slot's cost is E[copyDiscount^reachable].
 	copyDiscount = 0.01
@@ -129,20 +131,16 @@ func (t *outageTerms) reset(probability float32) {
 }
 
 func (t *outageTerms) getGain(value int32) float32 {
-	for index, other := range t.values {
-		if other == value {
-			return t.gains[index]
-		}
+	if index := slices.Index(t.values, value); index >= 0 {
+		return t.gains[index]
 	}
 	return 1
 }
 
 func (t *outageTerms) multiplyGain(value int32, gain float32) {
-	for index, other := range t.values {
-		if other == value {
-			t.gains[index] = min(t.gains[index]*gain, 1/minCost)
-			return
-		}
+	if index := slices.Index(t.values, value); index >= 0 {
+		t.gains[index] = min(t.gains[index]*gain, 1/minCost)
+		return
 	}
 	t.values, t.gains = append(t.values, value), append(t.gains, gain)
 }

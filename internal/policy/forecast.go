@@ -16,8 +16,8 @@ const (
 	maxRoutineAbsence = 18 * time.Hour
 	// newcomerHours is the observed time below which a forecast is not a reason to postpone a repair.
 	newcomerHours = 24
-	// veteranHours is the observed time above which tenure no longer affects a forecast.
-	veteranHours = 96
+	// fullTenureHours is the observed time above which tenure no longer affects a forecast.
+	fullTenureHours = 96
 
 	// A newcomer is treated as if priorHours had been observed at priorAvailability. That weight halves by the time
 	// that it has been observed for newcomerHours.
@@ -191,7 +191,7 @@ func (p *Population) updateAvailability(result *forecast, onlineHours, absentHou
 	switch {
 	case result.observedHours < newcomerHours:
 		result.tenureBucket = 0
-	case result.observedHours < veteranHours:
+	case result.observedHours < fullTenureHours:
 		result.tenureBucket = 1
 	default:
 		result.tenureBucket = uint8(2 + periodicityClass)

@@ -53,8 +53,8 @@ func (l *peerLabels) getNetwork() int32 {
 	return l.declaredNetwork
 }
 
-// getAnchoredZone returns the zone that an outage has shown, else the declared one.
-func (l *peerLabels) getAnchoredZone() int32 {
+// getKnownZone returns the zone that an outage has shown, else the declared one.
+func (l *peerLabels) getKnownZone() int32 {
 	if l.learnedZone.label != noLabel {
 		return l.learnedZone.label
 	}

@@ -45,7 +45,7 @@ type search struct {
 // spread includes it until it reports that it is full and stops accepting.
 func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 	population := p.population
-	if groupCount := population.CountAcceptingGroups(); groupCount < RequiredGroupCount {
+	if groupCount := population.countAcceptingGroups(); groupCount < RequiredGroupCount {
 		return nil, fmt.Errorf("a volume needs accepting peers in %d churn groups, but %d accepting peers in %d churn groups are online",
 			RequiredGroupCount, len(population.candidates), groupCount)
 	}
@@ -113,11 +113,11 @@ func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
 	return holders
 }
 
-// loadNewHolders sets p.set to holders, all of which are online, without the one at skippedPosition.
-func (p *Planner) loadNewHolders(holders []PeerIndex, skippedPosition int) {
+// loadNewHolders sets p.set to holders, all of which are online, without the one at skippedIndex.
+func (p *Planner) loadNewHolders(holders []PeerIndex, skippedIndex int) {
 	p.set.reset(p.population)
 	for position, holder := range holders {
-		if position != skippedPosition {
+		if position != skippedIndex {
 			p.set.addHolder(holder, &p.population.profiles[holder], 1, true)
 		}
 	}

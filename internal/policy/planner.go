@@ -88,7 +88,7 @@ func NewPlanner(population *Population, seed uint64, shardCount int) *Planner {
 
 // AddLoad changes the number of this shard's bytes that a peer stores. A load never falls below 0.
 func (p *Planner) AddLoad(index PeerIndex, deltaBytes int64) {
-	p.loads = extendSlice(p.loads, p.population.CountPeers())
+	p.loads = extendSlice(p.loads, p.population.countPeers())
 	deltaBytes = max(deltaBytes, -p.loads[index])
 	p.loads[index] += deltaBytes
 	if p.population.statuses[index].isMember {
@@ -102,8 +102,8 @@ func (p *Planner) AddLoad(index PeerIndex, deltaBytes int64) {
 // syncPopulation sizes the per-peer state for the current population, and recounts memberLoad when that is due.
 func (p *Planner) syncPopulation() {
 	population := p.population
-	p.loads = extendSlice(p.loads, population.CountPeers())
-	p.budgets = extendSlice(p.budgets, population.CountPeers())
+	p.loads = extendSlice(p.loads, population.countPeers())
+	p.budgets = extendSlice(p.budgets, population.countPeers())
 	for interval, middle := range intervalMiddles {
 		p.intervalSlots[interval] = uint8(getSlot(population.now + middle))
 	}

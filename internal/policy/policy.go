@@ -16,7 +16,8 @@ import (
 	"time"
 )
 
-// RequiredGroupCount is the number of churn groups that a volume's holders must span.
+// RequiredGroupCount is the number of churn groups that a volume's holders must span. It equals
+// wire.AcknowledgementGroups, which this package cannot import.
 const RequiredGroupCount = 3
 
 // Settings are the cluster's redundancy parameters.

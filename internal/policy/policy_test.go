@@ -34,7 +34,7 @@ func addOnlinePeer(population *Population, spec PeerSpec) PeerIndex {
 // replaySchedule observes every peer at each step from the current time until end, inclusive.
 func replaySchedule(population *Population, end, step time.Duration, isOnline func(index int, now time.Duration) bool) {
 	for now := population.now; now <= end; now += step {
-		for index := range population.CountPeers() {
+		for index := range population.countPeers() {
 			presence := Offline
 			if isOnline(index, now) {
 				presence = Online

@@ -224,8 +224,8 @@ func (p *Population) GetAvailability(index PeerIndex) float64 {
 	return float64(p.peers[index].forecast.uptime)
 }
 
-// CountPeers returns the number of peers that have been added.
-func (p *Population) CountPeers() int { return len(p.peers) }
+// countPeers returns the number of peers that have been added.
+func (p *Population) countPeers() int { return len(p.peers) }
 
 // CountOnline returns the number of online peers.
 func (p *Population) CountOnline() int { return p.onlineCount }
@@ -233,8 +233,8 @@ func (p *Population) CountOnline() int { return p.onlineCount }
 // CountOnlineGroups returns the number of churn groups that have an online peer.
 func (p *Population) CountOnlineGroups() int { return p.onlineGroups.distinctCount }
 
-// CountAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
-func (p *Population) CountAcceptingGroups() int { return p.candidateGroups.distinctCount }
+// countAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
+func (p *Population) countAcceptingGroups() int { return p.candidateGroups.distinctCount }
 
 // GetRequiredSpread returns how many zones and networks acknowledged copies must span: 2 if the accepting online
 // peers span that many, else 1.

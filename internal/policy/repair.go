@@ -73,8 +73,8 @@ type pendingRepair struct {
 // have no running transfer. Each transfer holds part of the budgets until it is passed to FinishTransfer.
 //
 // A volume is repaired only while it has at least one and fewer than Floor reachable copies, and only if waiting for
-// a holder's return costs more than a repair, is unsafe or has lasted GetMaxRepairDelay. A new holder never raises the number of holders that
-// have not expired above Target+Spare, and takes the last spare slot only if one copy is reachable.
+// a holder's return costs more than a repair, is unsafe or has lasted getMaxRepairDelay. A new holder never raises the
+// number of holders that have not expired above Target+Spare, and takes the last spare slot only if one copy is reachable.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
 	assessVolume := p.assessVolume
@@ -122,13 +122,13 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 // failed or never started. Call it once per transfer.
 func (p *Planner) FinishTransfer(transfer Transfer) { p.adjustBudgets(transfer, -1) }
 
-// GetMaxRepairDelay returns the longest time for which a volume below floor waits for a holder's return.
-func (s Settings) GetMaxRepairDelay() time.Duration {
+// getMaxRepairDelay returns the longest time for which a volume below floor waits for a holder's return.
+func (s Settings) getMaxRepairDelay() time.Duration {
 	return min(maxRepairDelay, s.DepartureTimeout/repairDelayDivisor)
 }
 
 func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
-	p.budgets = extendSlice(p.budgets, p.population.CountPeers())
+	p.budgets = extendSlice(p.budgets, p.population.countPeers())
 	source, destination := &p.budgets[transfer.Source], &p.budgets[transfer.Destination]
 	source.outgoingBytes = max(source.outgoingBytes+int64(delta)*transfer.Bytes, 0)
 	source.outgoingCount = max(source.outgoingCount+delta, 0)
@@ -170,12 +170,12 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		usableSpares = max(usableSpares-1, 0)
 	}
 	if repair.hasFreeSlot = usedSpares < usableSpares; !repair.hasFreeSlot && len(volume.PartialHolders) == 0 {
-		volume.WaitUntil = population.now + min(longWait, settings.GetMaxRepairDelay())
+		volume.WaitUntil = population.now + min(longWait, settings.getMaxRepairDelay())
 		return repair, false
 	}
 	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
 	repair.risk = p.estimateWaitingCost(volume) / float32(price)
-	deadline := volume.BelowFloorSince + settings.GetMaxRepairDelay()
+	deadline := volume.BelowFloorSince + settings.getMaxRepairDelay()
 	if repair.risk >= 1 || population.now >= deadline || !p.isWaitingSafe(volume.Holders) {
 		return repair, true
 	}

@@ -117,7 +117,7 @@ func TestPlanRepairsWaitsOnlyWhileSafe(t *testing.T) {
 	planner, now := NewPlanner(population, 1, 1), population.now
 	transfers := planner.PlanRepairs([]Volume{
 		{ID: 1, Holders: listRange(0, 8), BelowFloorSince: now - time.Hour},
-		{ID: 2, Holders: listRange(0, 8), BelowFloorSince: now - defaultSettings.GetMaxRepairDelay()},
+		{ID: 2, Holders: listRange(0, 8), BelowFloorSince: now - defaultSettings.getMaxRepairDelay()},
 		{ID: 3, Holders: listRange(0, 3), BelowFloorSince: now},
 		{ID: 4, Holders: listRange(1, 3), BelowFloorSince: now},
 	})
@@ -178,7 +178,7 @@ func BenchmarkPlanRepairs(b *testing.B) {
 	for id := range uint64(20_000) {
 		volume := Volume{ID: id, Bytes: 256 << 20, BelowFloorSince: population.now}
 		for len(volume.Holders) < defaultSettings.Target {
-			index := PeerIndex(planner.random.IntN(population.CountPeers()))
+			index := PeerIndex(planner.random.IntN(population.countPeers()))
 			if isOnline := population.Classify(index) == StateOnline; isOnline == (len(volume.Holders) < 2) {
 				volume.Holders = append(volume.Holders, index)
 			}

@@ -82,7 +82,7 @@ func (p *Population) inferZones() []int32 {
 		if p.statuses[index].isMember {
 			z.cycles[index] = p.peers[index].computeDailyCycle()
 		}
-		z.zones[index] = p.peers[index].labels.getAnchoredZone()
+		z.zones[index] = p.peers[index].labels.getKnownZone()
 	}
 	networks := z.countVotes()
 	for index, zone := range z.zones {
@@ -136,17 +136,17 @@ func (z *zoneInference) countVotes() []networkState {
 // assignByNetwork gives each peer without a zone the most common zone of its network. A large network in which no peer
 // has a zone joins the zone that peaks when it does.
 func (z *zoneInference) assignByNetwork(networks []networkState) {
-	var unplaced []*networkState
+	var unassigned []*networkState
 	for id := range networks {
 		if network := &networks[id]; network.voteCount == 0 {
 			if network.zone = noLabel; network.cycle.peerCount >= minNetworkPeers && network.cycle.hasPeak() {
-				unplaced = append(unplaced, network)
+				unassigned = append(unassigned, network)
 			}
 		}
 	}
-	slices.SortStableFunc(unplaced, func(a, b *networkState) int { return cmp.Compare(b.cycle.peerCount, a.cycle.peerCount) })
+	slices.SortStableFunc(unassigned, func(a, b *networkState) int { return cmp.Compare(b.cycle.peerCount, a.cycle.peerCount) })
 	references := slices.Clone(z.zoneCycles)
-	for _, network := range unplaced {
+	for _, network := range unassigned {
 		network.zone = z.findZoneByPeak(network.cycle, references, networkPeakHours)
 		references = extendSlice(references, int(network.zone)+1)
 		references[network.zone].add(network.cycle)

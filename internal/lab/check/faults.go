@@ -13,8 +13,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -52,7 +53,7 @@ func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 		syncutil.Sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
 	}
 	fault.Start = getTime()
-	heals, err := t.inject(planned, snapshots)
+	heals, err := t.injectFault(planned, snapshots)
 	if err == nil {
 		syncutil.Sleep(ctx, signalDelay)
 		fault.Injected = getTime()
@@ -78,7 +79,7 @@ func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 	return nil
 }
 
-func (t *testbed) inject(planned injection, snapshots map[string]string) (heals []heal, err error) {
+func (t *testbed) injectFault(planned injection, snapshots map[string]string) (heals []heal, err error) {
 	if faultEffects[planned.Kind]&cutsLinks != 0 {
 		added := &partition{fault: planned.Fault, blocksOutgoing: true, blocksIncoming: true}
 		if planned.Kind == faultOneWay {

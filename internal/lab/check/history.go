@@ -12,10 +12,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 )
 
@@ -23,7 +23,6 @@ const (
 	historyVersion = 1
 	historySuffix  = ".history"
 	faultsFileName = "faults.jsonl"
-	flushInterval  = 250 * time.Millisecond
 
 	// Bounds of time that survive the addition of any duration used here.
 	minTime Time = math.MinInt64 / 2
@@ -147,9 +146,7 @@ func (h *History) merge(part *History) {
 	if len(part.Gateways) > len(h.Gateways) {
 		h.Gateways = part.Gateways
 	}
-	for name, peer := range part.Peers {
-		h.Peers[name] = peer
-	}
+	maps.Copy(h.Peers, part.Peers)
 	h.Operations = append(h.Operations, part.Operations...)
 	h.NameOperations = append(h.NameOperations, part.NameOperations...)
 	h.S3Operations = append(h.S3Operations, part.S3Operations...)
@@ -233,69 +230,4 @@ func (h *History) readFaults(reader io.Reader) error {
 		}
 		h.Faults = append(h.Faults, Fault{Kind: row.Kind, Nodes: row.Nodes, Others: row.Others, Start: Time(row.Start * 1e9), End: Time(row.End * 1e9)})
 	}
-}
-
-// Recorder appends to a new history file. It is safe for concurrent use.
-type Recorder struct {
-	mutex   sync.Mutex
-	pending History
-
-	fileMutex sync.Mutex
-	file      *os.File
-	encoder   *gob.Encoder
-	err       error
-
-	stop chan struct{}
-	done sync.WaitGroup
-}
-
-// NewRecorder creates a history file in directory. The caller must call Close.
-func NewRecorder(directory string) (*Recorder, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(directory, "*"+historySuffix)
-	if err != nil {
-		return nil, err
-	}
-	recorder := &Recorder{file: file, encoder: gob.NewEncoder(file), stop: make(chan struct{})}
-	recorder.done.Go(func() {
-		for {
-			select {
-			case <-recorder.stop:
-				return
-			case <-time.After(flushInterval):
-				_ = recorder.flush() // Close returns the first error.
-			}
-		}
-	})
-	return recorder, nil
-}
-
-func (r *Recorder) record(edit func(*History)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	edit(&r.pending)
-}
-
-func (r *Recorder) recordFault(fault Fault) {
-	r.record(func(h *History) { h.Faults = append(h.Faults, fault) })
-}
-
-func (r *Recorder) flush() error {
-	r.fileMutex.Lock()
-	defer r.fileMutex.Unlock()
-	var part History
-	r.record(func(h *History) { part, *h = *h, History{} })
-	if part.Version = historyVersion; r.err == nil {
-		r.err = r.encoder.Encode(&part)
-	}
-	return r.err
-}
-
-// Close writes the remaining records and returns the first write error.
-func (r *Recorder) Close() error {
-	close(r.stop)
-	r.done.Wait()
-	return errors.Join(r.flush(), r.file.Close())
 }

@@ -71,7 +71,7 @@ func (w *Workload) recordNameOperation(operation NameOperation) {
 // createBucket retries until the bucket exists or ctx ends.
 func (w *Workload) createBucket(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; index++ {
-		response, _, err := w.exchange(http.MethodPut, w.getBucketURL(index%len(w.options.Gateways)), "", nil) //nolint:bodyclose // exchange closes it.
+		response, _, err := w.sendHTTPRequest(http.MethodPut, w.getBucketURL(index%len(w.options.Gateways)), "", nil) //nolint:bodyclose // sendHTTPRequest closes it.
 		if err == nil && (isSuccess(response.StatusCode) || response.StatusCode == http.StatusConflict) {
 			w.keyCount.Store(writtenKeyCount)
 			return
@@ -80,7 +80,7 @@ func (w *Workload) createBucket(ctx context.Context) {
 	}
 }
 
-func (w *Workload) useName(random *rand.Rand, gatewayIndex int) int {
+func (w *Workload) sendNameRequest(random *rand.Rand, gatewayIndex int) int {
 	keyCount := w.keyCount.Load()
 	if keyCount == 0 {
 		return statusNotSent
@@ -103,10 +103,10 @@ func (w *Workload) useName(random *rand.Rand, gatewayIndex int) int {
 func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, gatewayIndex int) int {
 	method := map[Method]string{MethodPut: http.MethodPut, MethodDelete: http.MethodDelete, MethodGet: http.MethodGet}[operation.Method]
 	if operation.Method == MethodPut {
-		w.registerValue(operation.Value, false, []byte(operation.Value))
+		w.valuesByEntityTag.Store(computeEntityTag([]byte(operation.Value)), operation.Value)
 	}
 	operation.Key, operation.Start = w.formatKey(keyIndex), getTime()
-	response, answer, err := w.exchange(method, w.getBucketURL(gatewayIndex)+"/objects/"+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // exchange closes it.
+	response, answer, err := w.sendHTTPRequest(method, w.getBucketURL(gatewayIndex)+"/objects/"+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // sendHTTPRequest closes it.
 	if operation.End = getTime(); response == nil && isDialError(err) {
 		return statusNotSent
 	}

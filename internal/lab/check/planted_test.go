@@ -59,7 +59,7 @@ func formatReport(t *testing.T, report *Report) string {
 
 var plantedBugs = []struct {
 	name, rule string
-	// seed selects the shape.
+	// seed selects the configuration.
 	seed     uint64
 	scenario string
 	edits    []SourceEdit
@@ -86,7 +86,8 @@ var plantedBugs = []struct {
 	{"FailedNameChangeSucceeds", RuleNameOrder, 5, "kill:all-coordinators", []SourceEdit{
 		{"internal/names/names.go", "{ChangeName: change}})", "{ChangeName: change}})\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
-	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, "partition:leader-link", []SourceEdit{
+	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, "partition:leader", []SourceEdit{
+		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
 		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
 	{"PageRepeatsKey", RuleListing, 5, "kill:peers", []SourceEdit{

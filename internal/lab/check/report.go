@@ -113,8 +113,8 @@ func describeStatus(status int) string {
 	return strconv.Itoa(status)
 }
 
-// nameFault returns a fault's kind and the roles that it hit.
-func (t *timeline) nameFault(fault Fault) string {
+// describeFault returns a fault's kind and the roles that it hit.
+func (t *timeline) describeFault(fault Fault) string {
 	var roles []string
 	for _, node := range fault.Nodes {
 		switch {

@@ -35,7 +35,7 @@ type request struct {
 	isAudit        bool
 }
 
-func (w *Workload) exchange(method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
+func (w *Workload) sendHTTPRequest(method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
@@ -55,8 +55,8 @@ func (w *Workload) exchange(method, url, byteRange string, body []byte) (*http.R
 	return response, answer, err
 }
 
-// send performs and records one request, without retries, and returns its status.
-func (w *Workload) send(r request) int {
+// sendFileRequest performs and records one request, without retries, and returns its status.
+func (w *Workload) sendFileRequest(r request) int {
 	method, url, byteRange := http.MethodGet, w.options.Gateways[r.gatewayIndex]+"/v1/files/"+r.file.sha256, ""
 	var body []byte
 	switch r.method {
@@ -71,7 +71,7 @@ func (w *Workload) send(r request) int {
 	case MethodGet, MethodList:
 	}
 	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
-	response, answer, err := w.exchange(method, url, byteRange, body) //nolint:bodyclose // exchange closes it.
+	response, answer, err := w.sendHTTPRequest(method, url, byteRange, body) //nolint:bodyclose // sendHTTPRequest closes it.
 	operation.End = getTime()
 	switch {
 	case response == nil && isDialError(err):
@@ -141,7 +141,7 @@ func describeMismatch(r request, response *http.Response, answer []byte) string 
 // recordListing records the holders that the catalog claims for a file.
 func (w *Workload) recordListing(target *file, gatewayIndex int) {
 	listing := Listing{File: target.key, Start: getTime()}
-	response, answer, err := w.exchange(http.MethodGet, w.options.Gateways[gatewayIndex]+"/v1/files/"+target.sha256+"/copies", "", nil) //nolint:bodyclose // exchange closes it.
+	response, answer, err := w.sendHTTPRequest(http.MethodGet, w.options.Gateways[gatewayIndex]+"/v1/files/"+target.sha256+"/copies", "", nil) //nolint:bodyclose // sendHTTPRequest closes it.
 	var result struct {
 		Copies []struct {
 			Peer string `json:"peer"`

@@ -119,11 +119,11 @@ func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := startTestbed(ctx, options, shapes[seed%uint64(len(shapes))], directory, recorder)
+	cluster, err := startTestbed(ctx, options, configurations[seed%uint64(len(configurations))], directory, recorder)
 	if err != nil {
 		return nil, errors.Join(err, recorder.Close())
 	}
-	report, err := cluster.exercise(ctx, seed, historyDirectory)
+	report, err := cluster.runWorkload(ctx, seed, historyDirectory)
 	if err = errors.Join(err, cluster.stop(), recorder.Close()); err != nil {
 		return nil, err
 	}
@@ -138,8 +138,8 @@ func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error
 	return report, os.RemoveAll(directory)
 }
 
-// exercise runs the load with faults, then without, and then audits until the cluster has converged.
-func (t *testbed) exercise(ctx context.Context, seed uint64, historyDirectory string) (*Report, error) {
+// runWorkload runs the load with faults, then without, and then audits until the cluster has converged.
+func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory string) (*Report, error) {
 	manifest := t.Manifest()
 	clusterFile, err := identity.LoadClusterFile(manifest.ClusterFile)
 	if err != nil {

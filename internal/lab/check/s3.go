@@ -53,18 +53,17 @@ func (w *Workload) recordS3Operation(operation S3Operation) {
 	w.recorder.record(func(h *History) { h.S3Operations = append(h.S3Operations, operation) })
 }
 
-// registerValue lets listings, which show only ETags, find the value that has the parts.
-func (w *Workload) registerValue(value string, isMultipart bool, parts ...[]byte) {
+func computeEntityTag(content []byte) string {
+	return fmt.Sprintf(`"%x"`, md5.Sum(content)) //nolint:gosec // S3 defines ETags with it.
+}
+
+func computeMultipartEntityTag(parts [][]byte) string {
 	var digests []byte
 	for _, part := range parts {
 		digest := md5.Sum(part) //nolint:gosec // S3 defines ETags with it.
 		digests = append(digests, digest[:]...)
 	}
-	entityTag := fmt.Sprintf(`"%x"`, digests)
-	if isMultipart {
-		entityTag = fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts)) //nolint:gosec // S3 defines ETags with it.
-	}
-	w.valuesByEntityTag.Store(entityTag, value)
+	return fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts)) //nolint:gosec // S3 defines ETags with it.
 }
 
 // decodeValue abbreviates content that starts with largePart, and truncates damaged content of that size.
@@ -75,7 +74,7 @@ func (w *Workload) decodeValue(content []byte) string {
 	return string(content[:min(len(content), maxMessageBytes)])
 }
 
-func (w *Workload) useS3(random *rand.Rand, _ int) int {
+func (w *Workload) sendS3Requests(random *rand.Rand, _ int) int {
 	keyCount := w.keyCount.Load()
 	switch {
 	case keyCount == 0:
@@ -132,7 +131,7 @@ func (w *Workload) uploadInParts(random *rand.Rand, key string) int {
 	if random.IntN(largeUploadPeriod) == 0 {
 		contents, value = [][]byte{w.largePart, contents[0]}, largeValuePrefix+value
 	}
-	w.registerValue(value, true, contents...)
+	w.valuesByEntityTag.Store(computeMultipartEntityTag(contents), value)
 	created, err := w.selectS3Client(random).CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key})
 	if err != nil {
 		return getS3Status(err)

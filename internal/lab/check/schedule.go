@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // The sets of nodes that a scenario can hit.
@@ -81,9 +83,9 @@ func (t *testbed) selectNodes(random *rand.Rand, target string) []string {
 	case targetPeers:
 		return drawNodes(random, t.peers, 2+random.IntN(len(t.peers)*2/3-1))
 	case targetMostGroups:
-		spared := drawNodes(random, t.peers, 2)
+		unaffected := drawNodes(random, t.peers, 2)
 		return slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool {
-			return t.labels[peer] == t.labels[spared[0]] || t.labels[peer] == t.labels[spared[1]]
+			return t.labels[peer] == t.labels[unaffected[0]] || t.labels[peer] == t.labels[unaffected[1]]
 		})
 	case targetAllPeers:
 		return t.peers
@@ -94,7 +96,7 @@ func (t *testbed) selectNodes(random *rand.Rand, target string) []string {
 	case targetCoordinator:
 		return drawNodes(random, t.coordinators, 1)
 	case targetLeader, targetLeaderLink:
-		return []string{t.findLeader(1 + random.IntN(shardCount))}
+		return []string{t.findLeader(wire.GetShardGroup(uint32(random.IntN(shardCount))))}
 	case targetQuorum:
 		return drawNodes(random, t.coordinators, len(t.coordinators)/2+1)
 	case targetAllCoordinators:
@@ -147,7 +149,7 @@ func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes 
 func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapsed time.Duration) bool) (map[string]int64, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	counts := map[string]int64{}
-	var deck []scenario
+	var undrawn []scenario
 	start := getTime()
 	for syncutil.Sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
 		if t.isCoordinatorDiskSuspect.Load() && t.areReplicasRecovered() {
@@ -156,14 +158,14 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 		episodeStart, busyNodes := getTime(), map[string]bool{}
 		var episode []injection
 		for range 1 + random.IntN(3) {
-			if len(deck) == 0 {
-				deck = listScenarios(t.options)
-				random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			if len(undrawn) == 0 {
+				undrawn = listScenarios(t.options)
+				random.Shuffle(len(undrawn), func(i, j int) { undrawn[i], undrawn[j] = undrawn[j], undrawn[i] })
 			}
-			if planned, ok := t.planInjection(random, deck[0], busyNodes); ok {
+			if planned, ok := t.planInjection(random, undrawn[0], busyNodes); ok {
 				episode = append(episode, planned)
 			}
-			deck = deck[1:]
+			undrawn = undrawn[1:]
 		}
 		var group errgroup.Group
 		for _, planned := range episode {

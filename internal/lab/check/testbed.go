@@ -28,14 +28,14 @@ const (
 	readinessTimeout  = 30 * time.Second
 )
 
-// shape is the part of a run's configuration that its seed selects.
-type shape struct {
+// configuration is the cluster that a run's seed selects.
+type configuration struct {
 	Settings
 	peerCount, gatewayCount, coordinatorCount int
 }
 
-// shapes mix the defaults with small limits and short departure timeouts, so that limit, expiry and rejoining occur.
-var shapes = []shape{
+// configurations mix the defaults with small limits and short departure timeouts, so that limit, expiry and rejoining occur.
+var configurations = []configuration{
 	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3},
 	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3},
 	{Settings{Target: 3, Spare: 2, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3},
@@ -46,7 +46,7 @@ var shapes = []shape{
 // testbed is a local cluster with proxies in front of its servers and samplers on its peers' disks.
 type testbed struct {
 	*localcluster.Cluster
-	shape
+	configuration
 	options  *Options
 	recorder *Recorder
 	network  *network
@@ -63,9 +63,9 @@ type testbed struct {
 	isCoordinatorDiskSuspect atomic.Bool
 }
 
-func startTestbed(ctx context.Context, options *Options, selected shape, directory string, recorder *Recorder) (*testbed, error) {
+func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, recorder *Recorder) (*testbed, error) {
 	t := &testbed{
-		shape: selected, options: options, recorder: recorder,
+		configuration: selected, options: options, recorder: recorder,
 		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
 	}
 	t.network = newNetwork(t.listProcesses, recorder.recordFault)
@@ -212,11 +212,11 @@ func fetchText(url string) (string, bool) {
 	return string(body), err == nil && response.StatusCode == http.StatusOK
 }
 
-// countGroups returns the number of a coordinator's Raft groups whose metric has the value.
-func (t *testbed) countGroups(coordinator, metric, value string) (count int) {
+// countGroups returns the number of a coordinator's Raft groups whose series start with prefix and have the value.
+func (t *testbed) countGroups(coordinator, prefix, value string) (count int) {
 	text, _ := fetchText("http://" + getFlag(t.nodes[coordinator], "--metrics-address=") + "/metrics")
 	for line := range strings.Lines(text) {
-		if strings.HasPrefix(line, metric+"{") && strings.HasSuffix(line, " "+value+"\n") {
+		if strings.HasPrefix(line, prefix) && strings.HasSuffix(line, " "+value+"\n") {
 			count++
 		}
 	}
@@ -224,17 +224,18 @@ func (t *testbed) countGroups(coordinator, metric, value string) (count int) {
 }
 
 // findLeader returns a coordinator that leads a shard, or the first one.
-func (t *testbed) findLeader(groupID int) string {
-	index := slices.IndexFunc(t.coordinators, func(name string) bool {
-		text, _ := fetchText("http://" + getFlag(t.nodes[name], "--metrics-address=") + "/metrics")
-		return strings.Contains(text, fmt.Sprintf("holdfast_raft_is_leader{group=\"%d\"} 1", groupID))
-	})
-	return t.coordinators[max(index, 0)]
+func (t *testbed) findLeader(groupID uint32) string {
+	for _, name := range t.coordinators {
+		if t.countGroups(name, fmt.Sprintf(`holdfast_raft_is_leader{group="%d"`, groupID), "1") > 0 {
+			return name
+		}
+	}
+	return t.coordinators[0]
 }
 
 func (t *testbed) areReplicasRecovered() bool {
 	return !slices.ContainsFunc(t.coordinators, func(name string) bool {
-		return t.countGroups(name, "holdfast_raft_recovering", "0") < shardCount+1
+		return t.countGroups(name, "holdfast_raft_recovering{", "0") < shardCount+1
 	})
 }
 

@@ -187,7 +187,7 @@ func (v *verifier) describeOperation(o *Operation) string {
 
 func (v *verifier) checkFaults() {
 	for _, fault := range v.faults {
-		v.report.Faults[v.nameFault(fault)]++
+		v.report.Faults[v.describeFault(fault)]++
 		isLong := fault.Healing-fault.Injected > v.settings.DepartureTimeout && faultEffects[fault.Kind]&anyOutage != 0
 		if isLong && len(fault.Nodes) >= len(v.peers)/3 && len(fault.Nodes) < len(v.peers) && !slices.ContainsFunc(fault.Nodes, v.isServer) {
 			v.report.Paths["returns of a third or more of the peers after the departure timeout"]++

@@ -61,7 +61,7 @@ type Workload struct {
 	s3Clients []*s3.Client
 	// largePart is random content of the least size that a part before the last may have.
 	largePart []byte
-	// valuesByEntityTag has every value that was sent for a name.
+	// valuesByEntityTag has every value that was sent for a name, because listings show only ETags.
 	valuesByEntityTag sync.Map
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
@@ -170,9 +170,9 @@ func (w *Workload) Run(ctx context.Context) {
 	})
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
-	startWorkers(writersPerGateway, w.options.WriteRate/2, w.useName)
+	startWorkers(writersPerGateway, w.options.WriteRate/2, w.sendNameRequest)
 	if len(w.s3Clients) > 0 {
-		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.useS3)
+		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
 	}
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
@@ -209,7 +209,7 @@ func (w *Workload) sendRead(random *rand.Rand, gatewayIndex int, selected *file)
 		r.method, r.offset = MethodRange, random.IntN(len(r.file.content))
 		r.length = 1 + random.IntN(len(r.file.content)-r.offset)
 	}
-	return w.send(r)
+	return w.sendFileRequest(r)
 }
 
 func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
@@ -223,7 +223,7 @@ func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 		r.file = w.createFile()
 		other := request{method: MethodPut, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))}
 		var group sync.WaitGroup
-		group.Go(func() { w.send(other) })
+		group.Go(func() { w.sendFileRequest(other) })
 		defer group.Wait()
 	case draw < 35:
 		r.file = w.selectFile(random, &w.reused, false)
@@ -234,7 +234,7 @@ func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 	default:
 		r.method, r.file = MethodDelete, w.selectFile(random, &w.contended, false)
 	}
-	status := w.send(r)
+	status := w.sendFileRequest(r)
 	if isSuccess(status) && draw < 16 {
 		w.mutex.Lock()
 		w.stored = append(w.stored, r.file)
@@ -242,7 +242,7 @@ func (w *Workload) sendWrite(random *rand.Rand, gatewayIndex int) int {
 	}
 	if isSuccess(status) {
 		// A stale answer is most likely right after a write.
-		w.send(request{method: MethodGet, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))})
+		w.sendFileRequest(request{method: MethodGet, file: r.file, gatewayIndex: random.IntN(len(w.options.Gateways))})
 	}
 	return status
 }
@@ -257,13 +257,13 @@ func (w *Workload) deleteAndUploadFile(_ *rand.Rand, gatewayIndex int) int {
 		r.file = w.createFile()
 	}
 	start := getTime()
-	status := w.send(r)
+	status := w.sendFileRequest(r)
 	if !isSuccess(status) && status != http.StatusNotFound {
 		return status
 	}
 	isSlow := getTime()-start > slowDeleteTime
 	r.method = MethodPut
-	switch status = w.send(r); {
+	switch status = w.sendFileRequest(r); {
 	case !isSuccess(status):
 	case isSlow:
 		w.mutex.Lock()
@@ -290,14 +290,14 @@ func (w *Workload) Audit(ctx context.Context) {
 	defer w.transport.CloseIdleConnections()
 	gatewayCount := len(w.options.Gateways)
 	for gatewayIndex := range gatewayCount {
-		w.send(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
+		w.sendFileRequest(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
 	}
 	var group sync.WaitGroup
 	for worker := range readersPerGateway {
 		group.Go(func() {
 			for index := worker; index < len(w.files) && ctx.Err() == nil; index += readersPerGateway {
 				for gatewayIndex := range gatewayCount {
-					w.send(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
+					w.sendFileRequest(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
 				}
 				w.recordListing(w.files[index], index%gatewayCount)
 			}

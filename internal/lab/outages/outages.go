@@ -2,14 +2,11 @@
 package outages
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +14,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
 const (
@@ -149,9 +145,7 @@ func planJobs(source *trace.Trace, options Options) (*Report, []*job, error) {
 		for _, name := range append([]string{options.Simulation.Settings.Name}, options.Baselines...) {
 			for jobDays := range slices.Chunk(days, daysPerJob) {
 				current := &job{resultIndex: len(report.Results), options: options.Simulation}
-				if current.options.Settings.Name = name; name != policy.NameHoldfast {
-					current.options.Settings.Spare = simulate.UnlimitedSpare
-				}
+				current.options.SelectPolicy(name)
 				if options.ObservedDay > 0 {
 					jobDays = append([]float64{options.ObservedDay}, jobDays...)
 				}
@@ -170,25 +164,13 @@ func planJobs(source *trace.Trace, options Options) (*Report, []*job, error) {
 
 // listTargets returns the largest declared time zones, then the largest declared ISPs.
 func listTargets(source *trace.Trace, zoneCount, ispCount int) (targets []Target) {
-	zones, isps := map[string]int{}, map[string]int{}
-	for _, peer := range source.Peers {
-		if peer.HasTimeZone {
-			zones[strconv.FormatFloat(float64(peer.TimeZoneMinutes)/60, 'f', -1, 64)]++
-		}
-		if peer.ISP != "" {
-			isps[strings.ToLower(peer.ISP)]++
-		}
+	zones, peerCounts := source.RankLabels((*trace.Peer).FormatTimeZone)
+	for _, zone := range zones[:min(zoneCount, len(zones))] {
+		targets = append(targets, Target{TimeZone: zone, PeerShare: float64(peerCounts[zone]) / float64(len(source.Peers))})
 	}
-	for _, zone := range listLargest(zones, zoneCount) {
-		targets = append(targets, Target{TimeZone: zone, PeerShare: float64(zones[zone]) / float64(len(source.Peers))})
-	}
-	for _, isp := range listLargest(isps, ispCount) {
-		targets = append(targets, Target{ISP: isp, PeerShare: float64(isps[isp]) / float64(len(source.Peers))})
+	isps, peerCounts := source.RankLabels((*trace.Peer).FormatISP)
+	for _, isp := range isps[:min(ispCount, len(isps))] {
+		targets = append(targets, Target{ISP: isp, PeerShare: float64(peerCounts[isp]) / float64(len(source.Peers))})
 	}
 	return targets
-}
-
-func listLargest(counts map[string]int, limit int) []string {
-	labels := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
-	return labels[:min(limit, len(labels))]
 }

@@ -34,15 +34,20 @@ type ComparedRun struct {
 	*Report
 }
 
+// SelectPolicy sets Settings.Name. Every policy but policy.NameHoldfast runs without the copy limit.
+func (o *Options) SelectPolicy(name string) {
+	if o.Settings.Name = name; name != policy.NameHoldfast {
+		o.Settings.Spare = UnlimitedSpare
+	}
+}
+
 // Compare runs each policy, and then Carbonite with other floors and delays. Only policy.NameHoldfast has the copy limit.
 func Compare(ctx context.Context, source *trace.Trace, options Options) (*Comparison, error) {
 	var variants []Options
 	addVariant := func(name string, floor int, delay time.Duration) {
 		variant := options
-		variant.Settings.Name, variant.Settings.Floor, variant.RepairDelay = name, floor, delay
-		if name != policy.NameHoldfast {
-			variant.Settings.Spare = UnlimitedSpare
-		}
+		variant.SelectPolicy(name)
+		variant.Settings.Floor, variant.RepairDelay = floor, delay
 		variant.Logger = options.Logger.With("policy", name, "floor", floor, "delay", delay)
 		variants = append(variants, variant)
 	}

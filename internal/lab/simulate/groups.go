@@ -84,13 +84,10 @@ func MeasureGroups(ctx context.Context, source *trace.Trace, options Options) (*
 
 // formatLabels follows the policy: peers without a zone share one, and a peer without an ISP is a network of its own.
 func formatLabels(peer *trace.Peer, index int) (zone, network string) {
-	if peer.HasTimeZone {
-		zone = strconv.Itoa(peer.TimeZoneMinutes)
-	}
 	if peer.ISP == "" {
-		return zone, strconv.Itoa(index)
+		return peer.FormatTimeZone(), strconv.Itoa(index)
 	}
-	return zone, "/" + strings.ToLower(peer.ISP)
+	return peer.FormatTimeZone(), "/" + peer.FormatISP()
 }
 
 // contingencyTable lists each member's true and assigned value.

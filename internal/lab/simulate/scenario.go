@@ -2,7 +2,7 @@ package simulate
 
 import (
 	"fmt"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -62,7 +62,7 @@ func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, e
 		if isSelected(peer) {
 			selectedCount++
 			for _, startDay := range s.OutageDays {
-				peer.Sessions = removeInterval(peer.Sessions, convertDays(startDay), convertDays(startDay)+s.getOutageLength())
+				peer.RemoveInterval(convertDays(startDay), convertDays(startDay)+s.getOutageLength())
 			}
 		}
 		switch draw := random.Float64(); {
@@ -80,45 +80,19 @@ func (s *Scenario) buildSelector(source *trace.Trace) (func(*trace.Peer) bool, e
 	if len(s.OutageDays) == 0 {
 		return func(*trace.Peer) bool { return false }, nil
 	}
-	kind, label := "ISP", strings.ToLower(s.OutageISP)
-	getLabel := func(peer *trace.Peer) string { return strings.ToLower(peer.ISP) }
+	kind, label, formatLabel := "ISP", strings.ToLower(s.OutageISP), (*trace.Peer).FormatISP
 	if s.OutageTimeZone != "" {
-		kind, label = "time zone", strings.ToLower(s.OutageTimeZone)
-		if hours, err := strconv.ParseFloat(label, 64); err == nil {
-			label = fmt.Sprintf("%.2f", hours)
-		}
-		getLabel = func(peer *trace.Peer) string {
-			if !peer.HasTimeZone {
-				return ""
-			}
-			return fmt.Sprintf("%.2f", float64(peer.TimeZoneMinutes)/60)
+		kind, label, formatLabel = "time zone", strings.ToLower(s.OutageTimeZone), (*trace.Peer).FormatTimeZone
+		if hours, err := strconv.ParseFloat(label, 64); err == nil && math.Abs(hours) <= 24 {
+			label = formatLabel(&trace.Peer{TimeZoneMinutes: int(math.Round(60 * hours)), HasTimeZone: true})
 		}
 	}
-	counts := map[string]int{}
-	for index := range source.Peers {
-		counts[getLabel(&source.Peers[index])]++
+	labels, peerCounts := source.RankLabels(formatLabel)
+	if label == LargestLabel && len(labels) > 0 {
+		label = labels[0]
 	}
-	delete(counts, "")
-	if label == LargestLabel && len(counts) > 0 {
-		label = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
-	}
-	if counts[label] == 0 {
+	if peerCounts[label] == 0 {
 		return nil, fmt.Errorf("outage %s is %q, which none of the trace's peers declares", kind, label)
 	}
-	return func(peer *trace.Peer) bool { return getLabel(peer) == label }, nil
-}
-
-// removeInterval returns the parts of sessions outside [start, end). A removed wipe applies to the next session.
-func removeInterval(sessions []trace.Session, start, end time.Duration) (result []trace.Session) {
-	isWipePending := false
-	for _, session := range sessions {
-		isWipePending = isWipePending || session.Wiped
-		for _, part := range []trace.Session{{Start: session.Start, End: min(session.End, start)}, {Start: max(session.Start, end), End: session.End}} {
-			if part.Start < part.End {
-				part.Wiped, isWipePending = isWipePending, false
-				result = append(result, part)
-			}
-		}
-	}
-	return result
+	return func(peer *trace.Peer) bool { return formatLabel(peer) == label }, nil
 }

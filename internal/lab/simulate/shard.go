@@ -92,7 +92,7 @@ func (h *shard) runStep() {
 	for _, current := range s.trueChanges {
 		h.applyTrueChange(current)
 	}
-	h.integrate(s.now)
+	h.integrateTotals(s.now)
 	for _, current := range s.seenChanges {
 		h.applySeenChange(current)
 	}
@@ -112,21 +112,25 @@ func (h *shard) runStep() {
 	h.startRepairs()
 }
 
-func (h *shard) integrate(now time.Duration) {
+func (h *shard) integrateTotals(now time.Duration) {
 	seconds := (now - h.integratedUntil).Seconds()
 	h.totals.storedSeconds += seconds * float64(len(h.volumes))
 	h.totals.unavailableSeconds += seconds * float64(h.unavailableCount)
 	h.integratedUntil = now
 }
 
-func (h *shard) applyTrueChange(current change) {
-	h.integrate(current.time)
-	delta := int16(-1)
-	if current.isOnline {
-		delta = 1
+// getDelta returns the change in the number of online holders of the peer's volumes.
+func (c change) getDelta() int16 {
+	if c.isOnline {
+		return 1
 	}
+	return -1
+}
+
+func (h *shard) applyTrueChange(current change) {
+	h.integrateTotals(current.time)
 	for _, id := range h.volumesByPeer[current.peer] {
-		h.adjustOnlineCount(id, delta)
+		h.adjustOnlineCount(id, current.getDelta())
 	}
 }
 
@@ -141,12 +145,8 @@ func (h *shard) adjustOnlineCount(id int32, delta int16) {
 }
 
 func (h *shard) applySeenChange(current change) {
-	delta := int16(-1)
-	if current.isOnline {
-		delta = 1
-	}
 	for _, id := range h.volumesByPeer[current.peer] {
-		h.adjustReachableCount(id, delta)
+		h.adjustReachableCount(id, current.getDelta())
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +46,7 @@ func configureOneVolume(options *Options) {
 func TestUnreachableTimeIsExact(t *testing.T) {
 	source := buildSteadyTrace(3)
 	for index := range source.Peers {
-		source.Peers[index].Sessions = removeInterval(source.Peers[index].Sessions, 50*time.Hour+7*time.Second, 50*time.Hour+907*time.Second)
+		source.Peers[index].RemoveInterval(50*time.Hour+7*time.Second, 50*time.Hour+907*time.Second)
 	}
 	report := runSimulation(t, source, configureOneVolume)
 	if math.Abs(report.WorstHourUnavailablePPM-250_000) > 1 || report.RepairBytes != 0 || report.LostFiles != 0 || report.CopiesWrittenPerFile != 3 {
@@ -64,7 +63,7 @@ func TestRepairBytesFollowUplinkAndIncludeCancelledTransfers(t *testing.T) {
 		// Peer 3 joins after the upload, so it is the destination.
 		source := buildSteadyTrace(4)
 		source.Peers[3].Sessions[0].Start = 40 * time.Hour
-		source.Peers[0].Sessions = removeInterval(source.Peers[0].Sessions, 50*time.Hour, 50*time.Hour+absence)
+		source.Peers[0].RemoveInterval(50*time.Hour, 50*time.Hour+absence)
 		report := runSimulation(t, source, func(options *Options) {
 			configureOneVolume(options)
 			options.Settings.Name = policy.NameCarbonite
@@ -137,13 +136,6 @@ func TestScenarioCutsOffSelectedPeersAndHidesLabels(t *testing.T) {
 	}
 	if len(source.Peers[0].Sessions) != 1 || source.Peers[0].ISP == "" {
 		t.Errorf("the source trace was modified: %+v", source.Peers[0])
-	}
-}
-
-func TestRemoveIntervalKeepsWipes(t *testing.T) {
-	actual := removeInterval([]trace.Session{{Start: 0, End: 3}, {Start: 4, End: 5, Wiped: true}, {Start: 6, End: 9}}, 2, 7)
-	if expected := []trace.Session{{Start: 0, End: 2}, {Start: 7, End: 9, Wiped: true}}; !slices.Equal(actual, expected) {
-		t.Errorf("got %v; expected %v", actual, expected)
 	}
 }
 

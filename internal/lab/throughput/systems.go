@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -212,7 +213,7 @@ func startSeaweedFS(ctx context.Context, s *system) error {
 	if err != nil {
 		return err
 	}
-	time.Sleep(masterWarmupTime)
+	syncutil.Sleep(ctx, masterWarmupTime)
 	err = s.retryUntilReady(ctx, func(c *client) error { _, err := volumes.uploadFile(c, 0, []byte("ready")); return err })
 	if err != nil {
 		return err

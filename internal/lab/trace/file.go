@@ -160,12 +160,8 @@ func writeFile(path string, writeRows func(*csv.Writer)) error {
 func (t *Trace) writePeers(writer *csv.Writer) {
 	_ = writer.Write([]string{"peer_id", "time_zone", "isp", "capacity_gb", "uplink_mbit_s"})
 	for _, peer := range t.Peers {
-		timeZone := ""
-		if peer.HasTimeZone {
-			timeZone = formatNumber(float64(peer.TimeZoneMinutes) / 60)
-		}
 		_ = writer.Write([]string{
-			peer.ID, timeZone, peer.ISP,
+			peer.ID, peer.FormatTimeZone(), peer.ISP,
 			formatNumber(float64(peer.CapacityBytes) / bytesPerGB),
 			formatNumber(float64(peer.UplinkBytesPerSecond) / bytesPerMegabit),
 		})

@@ -115,7 +115,7 @@ func (g *generator) generatePeer(id string, membership interval) Peer {
 	}
 	g.declareLabels(&peer, zone, network)
 	if g.hasTrueLabels {
-		peer.TimeZoneMinutes, peer.HasTimeZone, peer.ISP = zoneMinutes[zone], true, formatISP(zone, network)
+		peer.TimeZoneMinutes, peer.HasTimeZone, peer.ISP = zoneMinutes[zone], true, formatGeneratedISP(zone, network)
 	}
 
 	kind := peerKind(g.drawIndex(kindWeights))
@@ -147,11 +147,11 @@ func (g *generator) declareLabels(peer *Peer, zone, network int) {
 		if draw < missingLabelShare+wrongLabelShare {
 			network = (network + 1 + g.random.IntN(networksPerZone-1)) % networksPerZone
 		}
-		peer.ISP = formatISP(zone, network)
+		peer.ISP = formatGeneratedISP(zone, network)
 	}
 }
 
-func formatISP(zone, network int) string { return fmt.Sprintf("isp-%c%d", 'a'+zone, network) }
+func formatGeneratedISP(zone, network int) string { return fmt.Sprintf("isp-%c%d", 'a'+zone, network) }
 
 // markWipes marks the first session after each event of a Poisson process.
 func (g *generator) markWipes(sessions []Session) {
@@ -203,26 +203,4 @@ func convertIntervals(intervals []interval) []Session {
 		}
 	}
 	return normalizeSessions(sessions)
-}
-
-// subtractSessions returns the parts of sessions outside absences. Both must be normalized.
-func subtractSessions(sessions, absences []Session) (result []Session) {
-	for _, session := range sessions {
-		for len(absences) > 0 && absences[0].End <= session.Start {
-			absences = absences[1:]
-		}
-		for _, absence := range absences {
-			if absence.Start >= session.End {
-				break
-			}
-			if absence.Start > session.Start {
-				result = append(result, Session{Start: session.Start, End: absence.Start})
-			}
-			session.Start = absence.End
-		}
-		if session.Start < session.End {
-			result = append(result, session)
-		}
-	}
-	return result
 }

@@ -2,7 +2,7 @@
 // docs/traces.md describes the file format.
 //
 // In every Trace that this package returns, a peer's sessions are sorted, not empty, and do not overlap. Two sessions
-// touch only when the second is wiped. No method modifies its receiver, so a Trace may be read concurrently.
+// touch only when the second is wiped. No method of a Trace modifies it, so it may be read concurrently.
 package trace
 
 import (
@@ -107,55 +107,6 @@ func (t *Trace) Resample(peerCount int, seed uint64) *Trace {
 			usedIDs[peer.ID] = true
 			result.Peers = append(result.Peers, peer)
 		}
-	}
-	return result
-}
-
-// rotateSessions delays sessions by shift, repeats them every period, and returns the part within [0, duration).
-func rotateSessions(sessions []Session, shift, period, duration time.Duration) []Session {
-	rotated := make([]Session, 0, len(sessions)+1)
-	for _, offset := range []time.Duration{shift - period, shift} {
-		for _, session := range sessions {
-			start, end := session.Start+offset, min(min(session.End, period)+offset, duration)
-			if end > max(start, 0) {
-				rotated = append(rotated, Session{Start: max(start, 0), End: end, Wiped: session.Wiped && start >= 0})
-			}
-		}
-	}
-	return normalizeSessions(rotated)
-}
-
-// normalizeSessions sorts sessions in place and merges those that touch or overlap. A wiped session ends the one
-// before it instead of merging with it. An empty session is dropped, and its wipe applies to the next session.
-func normalizeSessions(sessions []Session) []Session {
-	slices.SortFunc(sessions, func(a, b Session) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
-	})
-	merged := sessions[:0]
-	for _, session := range sessions {
-		if len(merged) == 0 || session.Start > merged[len(merged)-1].End {
-			merged = append(merged, session)
-			continue
-		}
-		previous := &merged[len(merged)-1]
-		session.End = max(session.End, previous.End)
-		if session.Wiped && session.Start > previous.Start {
-			previous.End = session.Start
-			merged = append(merged, session)
-			continue
-		}
-		previous.End, previous.Wiped = session.End, previous.Wiped || session.Wiped
-	}
-	result, isWipePending := merged[:0], false
-	for _, session := range merged {
-		isWipePending = isWipePending || session.Wiped
-		if session.End > session.Start {
-			session.Wiped, isWipePending = isWipePending, false
-			result = append(result, session)
-		}
-	}
-	if len(result) == 0 {
-		return nil
 	}
 	return result
 }

@@ -76,3 +76,11 @@ func TestComputeStatistics(t *testing.T) {
 		t.Errorf("empty trace: got %+v; expected zeros", actual)
 	}
 }
+
+func TestRemoveIntervalKeepsWipes(t *testing.T) {
+	peer := Peer{Sessions: []Session{{Start: 0, End: 3}, {Start: 4, End: 5, Wiped: true}, {Start: 6, End: 9}}}
+	peer.RemoveInterval(2, 7)
+	if expected := []Session{{Start: 0, End: 2}, {Start: 7, End: 9, Wiped: true}}; !slices.Equal(peer.Sessions, expected) {
+		t.Errorf("got %v; expected %v", peer.Sessions, expected)
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"gonum.org/v1/gonum/stat"
+
 	"github.com/selwyn-commons/holdfast/internal/lab/mainjob"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
@@ -37,16 +39,16 @@ func NewDefaultOptions() mainjob.Options {
 	return options
 }
 
-// Figures are the quantities that both sides measure.
-type Figures struct {
+// Metrics are the quantities that both sides measure.
+type Metrics struct {
 	RepairPercentPerDay  float64 `json:"repair_percent_per_day"`
 	UnreachablePPM       float64 `json:"unreachable_ppm"`
 	CopiesWrittenPerFile float64 `json:"copies_written_per_file"`
 	MaxCountedCopies     float64 `json:"max_counted_copies"`
 }
 
-func (f Figures) list() []float64 {
-	return []float64{f.RepairPercentPerDay, f.UnreachablePPM, f.CopiesWrittenPerFile, f.MaxCountedCopies}
+func (m Metrics) listValues() []float64 {
+	return []float64{m.RepairPercentPerDay, m.UnreachablePPM, m.CopiesWrittenPerFile, m.MaxCountedCopies}
 }
 
 // Report compares one run of real processes with several simulations.
@@ -54,8 +56,8 @@ type Report struct {
 	PeerCount   int `json:"peers"`
 	VolumeCount int `json:"volumes"`
 	// Real.UnreachablePPM is what the coordinator reports, so it omits the time until a departure is detected.
-	Real      Figures   `json:"real"`
-	Simulated []Figures `json:"simulated"`
+	Real      Metrics   `json:"real"`
+	Simulated []Metrics `json:"simulated"`
 	// HourlyRepairCorrelation is Pearson's coefficient between the real and the mean simulated repair per hour.
 	HourlyRepairCorrelation float64         `json:"hourly_repair_correlation"`
 	Benchmark               *mainjob.Report `json:"benchmark"`
@@ -67,10 +69,10 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	fmt.Fprintf(&text, "%d peers, %d volumes, %g hours\n%-26s %9s %9s %20s\n", r.PeerCount, r.VolumeCount, r.Benchmark.Replay.Hours, "", "real", "simulated", "range of seeds")
 	for row, name := range []string{"Repair, % of bytes per day", "Unreachable, ppm", "Copies written per file", "Most counted copies"} {
 		var values []float64
-		for _, figures := range r.Simulated {
-			values = append(values, figures.list()[row])
+		for _, metrics := range r.Simulated {
+			values = append(values, metrics.listValues()[row])
 		}
-		fmt.Fprintf(&text, "%-26s %9.2f %9.2f %9.2f to %7.2f\n", name, r.Real.list()[row], computeMean(values), slices.Min(values), slices.Max(values))
+		fmt.Fprintf(&text, "%-26s %9.2f %9.2f %9.2f to %7.2f\n", name, r.Real.listValues()[row], stat.Mean(values, nil), slices.Min(values), slices.Max(values))
 	}
 	fmt.Fprintf(&text, "Correlation of hourly repair %.2f; %d of %d real reads missed; event lag p99 %.0f ms\n",
 		r.HourlyRepairCorrelation, r.Benchmark.MissCount, r.Benchmark.ReadCount, r.Benchmark.Replay.EventLagP99Milliseconds)
@@ -91,7 +93,7 @@ func Run(ctx context.Context, source *trace.Trace, options mainjob.Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		report.Simulated = append(report.Simulated, Figures{
+		report.Simulated = append(report.Simulated, Metrics{
 			simulation.RepairPercentPerDay, simulation.UnavailablePPM, simulation.CopiesWrittenPerFile, float64(simulation.MaxCountedCopies),
 		})
 		for index, hour := range simulation.Hours {
@@ -111,7 +113,7 @@ func Run(ctx context.Context, source *trace.Trace, options mainjob.Options) (*Re
 		return nil, err
 	}
 	measured, storedBytes := report.Benchmark.Report, float64(max(report.Benchmark.StoredBytes, 1))
-	report.Real = Figures{
+	report.Real = Metrics{
 		RepairPercentPerDay: 100 * float64(measured.RepairBytes) / storedBytes / (options.Replay.Hours / 24),
 		UnreachablePPM:      1e6 * measured.MeanUnreachableShare, CopiesWrittenPerFile: float64(measured.WrittenBytesTotal) / storedBytes,
 		MaxCountedCopies: float64(measured.MaxCountedCopies),
@@ -158,23 +160,10 @@ func convertOptions(options *replay.Options, volumeCount int, seed uint64) simul
 	return result
 }
 
-func computeMean(values []float64) (mean float64) {
-	for _, value := range values {
-		mean += value / float64(len(values))
-	}
-	return mean
-}
-
-// computeCorrelation returns 0 if either series is constant.
+// computeCorrelation returns 0 if either series is constant, because JSON has no NaN.
 func computeCorrelation(first, second []float64) float64 {
-	firstMean, secondMean := computeMean(first), computeMean(second)
-	var covariance, firstVariance, secondVariance float64
-	for index := range first {
-		a, b := first[index]-firstMean, second[index]-secondMean
-		covariance, firstVariance, secondVariance = covariance+a*b, firstVariance+a*a, secondVariance+b*b
+	if correlation := stat.Correlation(first, second, nil); !math.IsNaN(correlation) {
+		return correlation
 	}
-	if firstVariance == 0 || secondVariance == 0 {
-		return 0
-	}
-	return covariance / math.Sqrt(firstVariance*secondVariance)
+	return 0
 }
