@@ -30,6 +30,7 @@ arguments give equal results. Policies other than holdfast run without the copy 
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.IntVar(&peerCount, "peers", 0, "resample the trace to this many peers, with shifts of whole days; 0 keeps it")
 	flags.BoolVar(&includesHours, "hourly", false, "include the hourly series in the JSON report")
+	flags.IntVar(&options.RooflineDay, "roofline-day", 0, "day of the trace whose hours, with --hourly, include the read rate that the uplinks can carry")
 	addSimulateFlags(flags, &options)
 	addScenarioFlags(flags, &options.Scenario)
 	requireFlags(command, "trace")

@@ -44,6 +44,8 @@ type Options struct {
 	PreloadedVolumeCount int
 	// ReadBytesPerSecond is the read load that passes the gateways' caches, per member, at the archive's final size.
 	ReadBytesPerSecond int64
+	// RooflineDay, unless 0, is the day of the trace whose hours report the uplinks' roofline.
+	RooflineDay int
 	// DetectionDelay is the time from a departure until the policy observes it.
 	DetectionDelay time.Duration
 	// InstantDetectionShare is the fraction of departures that close their connections, and so are observed at once.
@@ -90,6 +92,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("bytes per peer is %d and volume bytes is %d; expected positive sizes", o.BytesPerPeer, o.VolumeBytes)
 	case o.ReadBytesPerSecond < 0:
 		return fmt.Errorf("read rate is %d; expected at least 0", o.ReadBytesPerSecond)
+	case o.RooflineDay < 0:
+		return fmt.Errorf("roofline day is %d; expected at least 0", o.RooflineDay)
 	case o.DetectionDelay < 0 || o.RepairDelay < 0:
 		return fmt.Errorf("detection delay is %v and repair delay is %v; expected at least 0", o.DetectionDelay, o.RepairDelay)
 	case o.Step < time.Second || time.Hour%o.Step != 0:

@@ -3,7 +3,6 @@ package simulate
 import (
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
@@ -12,11 +11,9 @@ const (
 	// Each hour's read load is routed in readSamplesPerMember equal parts per member, each for a random volume.
 	readSamplesPerMember = 8
 	// These mirror the gateway's choice of a holder for one stripe.
-	stripeBytes        = 256 << 10
+	stripeBytes        = 64 << 10
 	readLatencySeconds = 0.03
 	readCostJitter     = 0.25
-	longSessionAge     = 24 * time.Hour
-	longSessionCost    = 2
 
 	endOfHolders policy.PeerIndex = -1
 )
@@ -31,6 +28,7 @@ func (s *simulation) sampleReads() {
 	if !(totalRate > 0) {
 		return
 	}
+	s.markSparedPeers()
 	seed := s.random.Uint64()
 	s.runShards(func(h *shard) { h.drawReadSample(shardSampleCount, seed) })
 	sampleRate := totalRate / float64(shardSampleCount*len(s.shards))
@@ -53,6 +51,20 @@ func (s *simulation) sampleReads() {
 	}
 }
 
+// markSparedPeers marks the peers that a coordinator would report as stable, from their history so far.
+func (s *simulation) markSparedPeers() {
+	var availabilities []float64
+	for index := range policy.PeerIndex(len(s.peers)) {
+		if s.peers[index].nextSession > 0 && s.population.Classify(index) != policy.StateExpired {
+			availabilities = append(availabilities, s.population.GetAvailability(index))
+		}
+	}
+	threshold := policy.FindStableThreshold(availabilities)
+	for index := range policy.PeerIndex(len(s.peers)) {
+		s.peers[index].isSpared = s.population.GetAvailability(index) > threshold
+	}
+}
+
 // drawReadSample lists the online holders of random volumes. Each volume's list ends with endOfHolders.
 func (h *shard) drawReadSample(count int, seed uint64) {
 	h.readSample = h.readSample[:0]
@@ -67,22 +79,17 @@ func (h *shard) drawReadSample(count int, seed uint64) {
 	}
 }
 
-// routeRead adds rate to the holder with the lowest expected completion time. As in the gateway, a holder that has
-// served more than the others costs up to twice as much, and one with a long session twice as much again.
+// routeRead adds rate to the holder with the lowest cost, as a gateway computes it.
 func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
-	meanRate := 1.0
-	for _, index := range holders {
-		meanRate += s.peers[index].readRate / float64(len(holders))
-	}
 	var best *peer
 	bestCost := math.Inf(1)
 	for _, index := range holders {
 		p := &s.peers[index]
 		// Beyond saturation the idle rate stays positive and keeps falling, so the least overloaded holder wins.
 		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
-		cost := (readLatencySeconds + stripeBytes/idleRate) * (1 + readCostJitter*s.random.Float64()) * (1 + p.readRate/(p.readRate+meanRate))
-		if s.now-p.onlineSince >= longSessionAge {
-			cost *= longSessionCost
+		cost := (readLatencySeconds + stripeBytes/idleRate) * (1 + readCostJitter*s.random.Float64())
+		if p.isSpared {
+			cost *= policy.StableReadCost
 		}
 		if cost < bestCost {
 			best, bestCost = p, cost

@@ -96,6 +96,9 @@ func (s *simulation) recordStep() {
 func (s *simulation) recordHour() {
 	hour := HourReport{Hour: int(s.now/time.Hour) - 1, OnlinePeers: s.population.CountOnline()}
 	hour.UnavailablePPM, hour.RepairPercent = s.measureSince(&s.recorder.hourTotals)
+	if s.options.RooflineDay > 0 && hour.Hour/24 == s.options.RooflineDay {
+		s.measureRoofline(&hour)
+	}
 	var stableBytes, countedBytes float64
 	for index := range s.peers {
 		if p := &s.peers[index]; s.population.Classify(policy.PeerIndex(index)) != policy.StateExpired {

@@ -51,6 +51,9 @@ type HourReport struct {
 	RepairPercent      float64 `json:"repair_percent"`
 	BelowFloorPercent  float64 `json:"below_floor_percent"`
 	StableStorageShare float64 `json:"stable_storage_share"`
+	// The next two are set on Options.RooflineDay.
+	OnlineUplinkBytesPerSecond float64 `json:"online_uplink_bytes_per_s,omitempty"`
+	RooflineBytesPerSecond     float64 `json:"roofline_bytes_per_s,omitempty"`
 }
 
 // OutageReport describes the duration of one injected outage.
