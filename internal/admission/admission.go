@@ -4,7 +4,8 @@
 // of ready sockets. A Queue keeps both short. It admits one window of requests for each round trip of a marker, which
 // waits in the same two structures. An idle process returns the marker within microseconds.
 //
-// An admitted request holds nothing, so one that waits for a slow peer or a slow client delays no other.
+// Such a request holds nothing once admitted, so one that waits for a slow peer or a slow client delays no other.
+// A Queue without a marker is a concurrency limit, for requests whose bottleneck is another machine.
 package admission
 
 import (
@@ -18,8 +19,8 @@ import (
 
 // Reasons for a refusal.
 var (
-	ErrDeadline  = errors.New("the request waited for CPU until its deadline")
-	ErrQueueFull = errors.New("too many requests are waiting for CPU")
+	ErrDeadline  = errors.New("the request waited in the admission queue until its deadline")
+	ErrQueueFull = errors.New("the admission queue is full")
 )
 
 // Config configures a Queue.
@@ -31,7 +32,8 @@ type Config struct {
 	// LIFODelay is the age of the oldest waiting request above which the newest is admitted first. Arrival order loses
 	// no request in a short burst, but in a lasting overload it would make every request late.
 	LIFODelay time.Duration
-	// AwaitMarker returns after one round trip. The Queue makes one call at a time. See Marker.
+	// AwaitMarker returns after one round trip; see Marker. If it is nil, only Release returns credit, so Window is a
+	// limit on concurrency.
 	AwaitMarker func()
 }
 
@@ -132,7 +134,7 @@ func (w *waiter) finishWait(err error) {
 // sendMarker asks for the next window when half of this one is used, so that an idle process never runs out of credit.
 // The caller holds the mutex.
 func (q *Queue) sendMarker() {
-	if !q.isMarkerInFlight && q.credit <= q.config.Window/2 {
+	if !q.isMarkerInFlight && q.config.AwaitMarker != nil && q.credit <= q.config.Window/2 {
 		q.isMarkerInFlight = true
 		go q.admitWindow()
 	}
@@ -143,6 +145,20 @@ func (q *Queue) admitWindow() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.credit, q.isMarkerInFlight = min(q.credit, 0)+q.config.Window, false
+	q.admitWaiters()
+	q.sendMarker()
+}
+
+// Release returns an admitted request's cost to a queue without a marker.
+func (q *Queue) Release(cost int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.credit += cost
+	q.admitWaiters()
+}
+
+// admitWaiters requires the mutex.
+func (q *Queue) admitWaiters() {
 	for now := time.Now(); q.credit > 0 && q.countWaiting() > 0; {
 		candidates := &q.ordinary
 		if q.expedited.Len() > 0 {
@@ -155,5 +171,4 @@ func (q *Queue) admitWindow() {
 		q.credit -= next.cost
 		next.finishWait(nil)
 	}
-	q.sendMarker()
 }

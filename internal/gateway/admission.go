@@ -19,16 +19,21 @@ const (
 	maxWaitingReads    = 16384
 	lifoDelay          = 250 * time.Millisecond
 
-	// A read's deadline is 1 s plus 2 s per MB. No request waits longer than maxAdmissionWait, after which clients time out.
-	baseDeadline     = time.Second
-	deadlinePerByte  = 2 * time.Microsecond
-	maxAdmissionWait = 30 * time.Second
+	// Another gateway that asks for a segment fetches it from the peers after a refusal, and needs time for that.
+	maxSegmentWait = 100 * time.Millisecond
+
+	// An upload holds its slot for at most maxUploadSlotTime, so large uploads and slow peers cannot block the others.
+	uploadSlotsPerProcessor = 32
+	minUploadSlots          = 256
+	maxUploadSlotTime       = time.Second
+	maxUploadWait           = 5 * time.Second
+	maxWaitingUploads       = 2048
 )
 
-// admissionControl delays and refuses the work that the cache cannot answer while the gateway is short of CPU.
+// admissionControl delays and refuses uncached reads while the gateway is short of CPU, and uploads while too many run.
 type admissionControl struct {
-	marker *admission.Marker
-	reads  *admission.Queue
+	marker         *admission.Marker
+	reads, uploads *admission.Queue
 }
 
 func newAdmissionControl() (admissionControl, error) {
@@ -44,17 +49,38 @@ func newAdmissionControl() (admissionControl, error) {
 	if _, err := fmt.Sscan(os.Getenv("HOLDFAST_ADMISSION"), &window, &lifoMilliseconds); err == nil {
 		config.Window, config.LIFODelay = window*runtime.GOMAXPROCS(0), time.Duration(lifoMilliseconds)*time.Millisecond
 	}
-	return admissionControl{marker: marker, reads: admission.NewQueue(config)}, nil
+	uploads := admission.NewQueue(admission.Config{
+		Window: max(uploadSlotsPerProcessor*runtime.GOMAXPROCS(0), minUploadSlots), MaxWaiting: maxWaitingUploads, LIFODelay: maxUploadWait / 2,
+	})
+	return admissionControl{marker: marker, reads: admission.NewQueue(config), uploads: uploads}, nil
 }
 
 // admitResponse returns when a response may be built. It waits for as long as a fetch could still meet the deadline.
 func (g *Gateway) admitResponse(ctx context.Context, shared *response) error {
-	length := shared.key.length
 	// A long response is charged for the segments that it fetches at once. Its own window paces the others.
-	cost := int(1 + min(length, segmentWindow*segmentBytes)/crypt.ChunkSize)
-	maxWait := min(baseDeadline+time.Duration(length)*deadlinePerByte-g.scheduler.getTailLatency(), maxAdmissionWait)
+	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/crypt.ChunkSize)
+	kind, maxWait := "read", min(computeReadDeadline(shared.key.length)-g.scheduler.getTailLatency(), maxRequestDeadline)
+	if shared.key.origin == originGateway {
+		kind, maxWait = "segment", maxSegmentWait
+	}
 	waitTime, err := g.admission.reads.Admit(ctx, &shared.ticket, cost, maxWait)
-	return g.recordAdmission("read", waitTime, err)
+	return g.recordAdmission(kind, waitTime, err)
+}
+
+// admitUpload returns when an upload may be stored. The caller calls release when it is acknowledged or has failed.
+func (g *Gateway) admitUpload(ctx context.Context) (release func(), err error) {
+	uploads := g.admission.uploads
+	waitTime, err := uploads.Admit(ctx, new(admission.Ticket), 1, maxUploadWait)
+	if err = g.recordAdmission("upload", waitTime, err); err != nil {
+		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		return nil, err
+	}
+	timer := time.AfterFunc(maxUploadSlotTime, func() { uploads.Release(1) })
+	return func() {
+		if timer.Stop() {
+			uploads.Release(1)
+		}
+	}, nil
 }
 
 // recordAdmission counts a request that waited, and returns the error for its client.

@@ -60,7 +60,7 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		readBytes:          addCounter("read_bytes_total", "Verified bytes returned by reads."),
 		coalescedReads:     addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
 		readFailures:       addVector("read_failures_total", "Failed reads, by reason.", "reason"),
-		admissionWaits:     addVector("admission_waits_total", "Requests that waited for CPU, by kind and result.", "kind", "result"),
+		admissionWaits:     addVector("admission_waits_total", "Requests that waited for admission, by kind and result.", "kind", "result"),
 		missSeconds:        addHistogram("read_miss_seconds", "Time until a read that missed the cache was verified."),
 		lookups:            addCounter("lookups_total", "Catalog lookups."),
 		lookupHedges:       addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
@@ -83,6 +83,7 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		abandonedWrites:    addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
 	}
 	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
+	addGauge("admission_waiting_uploads", "Received uploads that wait for a slot.", g.admission.uploads.CountWaiting)
 	addGauge("cache_bytes", "Bytes of cached bodies.", g.cache.getBodyBytes)
 	addGauge("spool_bytes", "Reserved spool space.", g.spool.space.used.Load)
 	addGauge("response_memory_bytes", "Memory reserved by responses.", g.responseMemory.used.Load)

@@ -37,6 +37,11 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 		return false, errors.New("upload is closed")
 	}
 	startedAt, id := time.Now(), g.key.ComputeFileID(upload.SHA256)
+	release, err := g.admitUpload(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer release()
 	shard, err := g.getFileShard(ctx, id)
 	if err == nil {
 		sealer := newSealer(upload, id)
