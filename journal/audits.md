@@ -18,6 +18,18 @@
 Timeouts are not failures: background reads yield to foreground reads, so counting them would start repairs on overloaded peers.
 Failures must last four heartbeat intervals, because a suspended peer stays online for three.
 
+## A peer that ignores reads
+
+That rule left a peer that answers pings and no reads counting for ever: its test still had files with two usable copies after ten minutes.
+
+1. **Count an audit's timeout.** Not built: it distrusts a busy peer, and every peer behind a stalled gateway.
+2. **Read one byte first** (built). A response of at most 256 bytes overtakes all bulk data, so only the disk and the route can
+   delay it. A ping on the same route then rules out the route. The first version used an empty `Locate` for that, which a peer with
+   a blocked store would not answer either. It costs one more call per audit, about one per second and shard.
+
+The test has a busy peer and a stalled route too, and neither causes a copy. Distrusted peers are now the last sources of a
+transfer, because a gateway waits five minutes for a source before it tries the next.
+
 ## Other faults that the same tests found
 
 | Fault | Before | After |

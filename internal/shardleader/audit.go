@@ -30,7 +30,7 @@ const (
 	readProbeTimeout = 20 * time.Second
 )
 
-var errReadUnanswered = errors.New("the peer answers other calls, but not reads")
+var errReadUnanswered = errors.New("the peer answers pings, but not reads")
 
 // auditRecord is the state of a peer that recently failed an audit. Such a peer is audited at every sweep.
 type auditRecord struct {
@@ -123,7 +123,7 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 }
 
 // probeRead asks a holder for one byte of a file. Such a small message overtakes all bulk data on a link, so a busy
-// uplink does not delay it. The result is errReadUnanswered only if the same route then answers another method, which
+// uplink does not delay it. The result is errReadUnanswered only if the same route then answers a ping, which
 // rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
 func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set) error {
 	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.Shard.GetVolume(key.volumeID).Live), 1, unlimitedBytes)
@@ -137,9 +137,9 @@ func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set)
 	if _, _, err = wire.Read.CallWithPayload(readContext, route, request, nil); err == nil || readContext.Err() == nil {
 		return nil
 	}
-	locateContext, cancelLocate := context.WithTimeout(ctx, readProbeTimeout)
-	defer cancelLocate()
-	if _, err = wire.Locate.Call(locateContext, route, &wire.LocateRequest{}); err == nil {
+	pingContext, cancelPing := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancelPing()
+	if _, err = wire.Ping.Call(pingContext, route, &wire.PingRequest{HeartbeatIntervalMs: l.Settings.HeartbeatIntervalMs}); err == nil {
 		err = errReadUnanswered
 	}
 	return fmt.Errorf("read one byte from peer %016x: %w", key.peerID, err)

@@ -111,7 +111,7 @@ func TestOnlyPeerThatIgnoresReadsStopsCounting(t *testing.T) {
 	}{
 		"ignored reads": {[]uint16{wire.Read.ID}, true},
 		"busy uplink":   {nil, false},
-		"stalled route": {[]uint16{wire.Read.ID, wire.Locate.ID}, false},
+		"stalled route": {[]uint16{wire.Read.ID, wire.Ping.ID}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {

@@ -186,7 +186,7 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 
 func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
-	wire.Locate.Handle(mux, func(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) { return nil, nil })
+	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return nil, nil })
 	wire.Read.Handle(mux, func(context.Context, *wire.ReadRequest) (*wire.ReadResponse, error) { return nil, nil })
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 		response := &wire.InventoryResponse{}
