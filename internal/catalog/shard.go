@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,6 +42,8 @@ type Result struct {
 	Recovery *wire.RecoverVolumeResponse
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
+	// Batch has the results of a CommandBatch.
+	Batch []Result
 }
 
 func reject(code link.Code, format string, args ...any) Result {
@@ -94,7 +97,12 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		s.nextMeta = proto.CloneOf(s.meta)
 	}
 	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
-	var result Result
+	result := t.applyCommand(command)
+	t.flush()
+	return result, t.err
+}
+
+func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result Result) {
 	switch command := command.Command.(type) {
 	case *catalogpb.ShardCommand_BeginUpload:
 		result = t.beginUpload(command.BeginUpload)
@@ -114,11 +122,15 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		result = t.recoverVolume(command.RecoverVolume)
 	case *catalogpb.ShardCommand_Name:
 		result = t.applyNameCommand(command.Name)
+	case *catalogpb.ShardCommand_Batch:
+		result.Batch = make([]Result, len(command.Batch.Commands))
+		for index, inner := range command.Batch.Commands {
+			result.Batch[index] = t.applyCommand(inner)
+		}
 	default:
-		return nil, fmt.Errorf("shard command of %d bytes has an unknown type; upgrade this coordinator", len(data))
+		t.fail(errors.New("shard command has an unknown type; upgrade this coordinator"))
 	}
-	t.flush()
-	return result, t.err
+	return result
 }
 
 // Publish makes the batch's changes visible.

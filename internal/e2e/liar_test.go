@@ -48,6 +48,9 @@ func (p *lyingPeer) newMux() *link.Mux {
 	wire.Append.HandleWithPayload(mux, func(context.Context, *wire.AppendRequest, []byte) (*wire.AppendResponse, []byte, error) {
 		return &wire.AppendResponse{Complete: true}, nil, nil
 	})
+	wire.AppendFiles.HandleWithPayload(mux, func(_ context.Context, request *wire.AppendFilesRequest, _ []byte) (*wire.AppendFilesResponse, []byte, error) {
+		return &wire.AppendFilesResponse{Statuses: make([]*wire.ItemStatus, len(request.Files))}, nil, nil
+	})
 	everything := []byte(seqset.Range(0, seqset.MaxValue))
 	wire.Activate.Handle(mux, func(context.Context, *wire.PlacementRequest) (*wire.VolumeInventory, error) {
 		return &wire.VolumeInventory{Generations: everything}, nil

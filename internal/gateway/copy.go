@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -188,8 +189,8 @@ func (j *copyJob) readFromSource(ctx context.Context, fetcher *fetcher, peerID u
 		if int64(len(sealed)) != request.Length {
 			return errCorruptCopy
 		}
-		buffer := partBuffers.Get().(*[wire.PartSize]byte)
-		defer partBuffers.Put(buffer)
+		buffer := bufferpool.Get(wire.PartSize)
+		defer bufferpool.Put(buffer)
 		if _, err := fetcher.cipher.Open(buffer[:0], sealed, chunks.first); err != nil {
 			return errCorruptCopy
 		}

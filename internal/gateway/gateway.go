@@ -143,6 +143,7 @@ func (g *Gateway) startShards(directory *wire.Directory) {
 			shards[index] = newShard(g, uint32(index))
 			g.startGoroutine(shards[index].watchDeletes)
 			g.startGoroutine(shards[index].reports.sendBatches)
+			g.startGoroutine(shards[index].writes.sendBatches)
 		}
 		g.shards.Store(&shards)
 	})

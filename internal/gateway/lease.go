@@ -28,6 +28,7 @@ type shard struct {
 	gateway *Gateway
 	index   uint32
 	reports *reportQueue
+	writes  *writeQueue
 
 	lease syncutil.Lease
 	// cacheVersion increases when the shard's cached locations are all dropped.
@@ -54,7 +55,7 @@ type tombstone struct {
 
 func newShard(g *Gateway, index uint32) *shard {
 	s := &shard{gateway: g, index: index, tombstones: map[crypt.FileID]tombstone{}, lookups: map[lookupKey]*pendingLookup{}}
-	s.reports = newReportQueue(s)
+	s.reports, s.writes = newReportQueue(s), newWriteQueue(s)
 	return s
 }
 

@@ -75,6 +75,7 @@ func newMockPeer(id uint64) *mockPeer {
 	p.mux = link.NewMux()
 	wire.Read.HandleWithPayload(p.mux, p.handleRead)
 	wire.Append.HandleWithPayload(p.mux, p.handleAppend)
+	wire.AppendFiles.HandleWithPayload(p.mux, p.handleAppendFiles)
 	wire.Locate.Handle(p.mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		response := &wire.LocateResponse{}
 		for _, id := range request.FileIds {
@@ -238,7 +239,7 @@ func newMockCluster(peerCount int) *mockCluster {
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
 	wire.DeleteFile.Handle(c.leader.mux, c.deleteFile)
 	wire.BeginUpload.Handle(c.leader.mux, c.beginUpload)
-	wire.CommitUpload.Handle(c.leader.mux, c.commitUpload)
+	wire.WriteBatch.Handle(c.leader.mux, c.writeBatch)
 	wire.RenewUpload.Handle(c.leader.mux, func(context.Context, *wire.GenerationRequest) (*wire.Empty, error) {
 		c.renewCount.Add(1)
 		return &wire.Empty{}, nil

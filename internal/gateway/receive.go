@@ -8,8 +8,10 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
-	"slices"
+	"sync"
 	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 )
 
 // initialBodyBytes is the first buffer for a body of unknown length.
@@ -25,6 +27,9 @@ type Upload struct {
 	data          []byte
 	spooled       *spoolFile
 	reservedBytes int64
+	// buffers, which holds data's array and the sealed parts, returns to bufferpool with the reservation.
+	buffersMutex sync.Mutex
+	buffers      [][]byte
 	// checksums has the CRC-32C of each segment, so that damage to the spool is not sealed and acknowledged.
 	checksums []uint32
 	// referenceCount counts the caller and the writes in progress.
@@ -49,9 +54,19 @@ func (u *Upload) releaseReference() {
 	}
 }
 
+func (u *Upload) adoptBuffer(buffer []byte) {
+	u.buffersMutex.Lock()
+	defer u.buffersMutex.Unlock()
+	u.buffers = append(u.buffers, buffer)
+}
+
+// releaseMemory requires that no write is in progress.
 func (u *Upload) releaseMemory() {
+	for _, buffer := range u.buffers {
+		bufferpool.Put(buffer)
+	}
 	u.gateway.uploadMemory.release(u.reservedBytes)
-	u.data, u.reservedBytes = nil, 0
+	u.data, u.buffers, u.reservedBytes = nil, nil, 0
 }
 
 // Receive reads and hashes a body. sizeHint is its exact length, or -1 if that is unknown.
@@ -113,7 +128,8 @@ func (u *Upload) growBuffer(sizeHint int64) bool {
 		return false
 	}
 	u.reservedBytes = 2 * capacity
-	u.data = slices.Grow(u.data, int(capacity)-len(u.data))[:len(u.data):capacity]
+	buffer := bufferpool.Get(int(capacity))
+	u.data, u.buffers = append(buffer[:0:capacity], u.data...), append(u.buffers[:0], buffer)
 	return true
 }
 

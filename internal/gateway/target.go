@@ -30,6 +30,12 @@ type uploadTarget struct {
 	progressDeadline atomic.Pointer[time.Time]
 }
 
+func (t *uploadTarget) markRunning() {
+	t.startedAt = time.Now()
+	t.expectProgress(writeStallTimeout)
+	t.state.Store(targetRunning)
+}
+
 func (t *uploadTarget) expectProgress(timeout time.Duration) {
 	deadline := time.Now().Add(timeout)
 	t.progressDeadline.Store(&deadline)

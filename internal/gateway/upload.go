@@ -80,11 +80,15 @@ type uploadSession struct {
 	targets  []*uploadTarget
 	// failedPeerIDs lists the targets that the leader was told to replace.
 	failedPeerIDs []uint64
+	// sharedAppend, if set, writes to the first targets. batchNumber then names the batch that had the intent.
+	sharedAppend *sharedAppend
+	batchNumber  uint64
 
 	// transferContext outlives Store's context once the upload is acknowledged.
 	transferContext context.Context
 	transfers       sync.WaitGroup
 	changed         chan struct{}
+	syncedCount     atomic.Int64
 	renewedAt       time.Time
 	isAborted       atomic.Bool
 }
@@ -96,6 +100,9 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 	upload.referenceCount.Add(1)
 	finish := func() {
 		cancel()
+		if s.sharedAppend != nil {
+			s.sharedAppend.removeMember()
+		}
 		s.transfers.Wait()
 		upload.releaseReference()
 	}
@@ -120,7 +127,7 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 }
 
 func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
-	if err := s.requestTargets(ctx); err != nil {
+	if err := s.beginUpload(ctx); err != nil {
 		return false, err
 	}
 	synced, err := s.awaitRule(ctx)
@@ -133,25 +140,60 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		target.isRecorded = true
 	}
 	deleteCount := s.shard.getDeleteCount()
-	answer, err := callLeader(ctx, s.shard, wire.CommitUpload, request)
+	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
+	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.CommitUpload.Name, batchNumber: s.batchNumber}, catalogTimeout)
 	if err != nil {
 		return false, err
 	}
 	s.shard.clearTombstone(s.id, deleteCount)
-	return answer.Created, nil
+	return result.GetCommitUpload().GetCreated(), nil
 }
 
-// requestTargets calls BeginUpload and adds the targets that are new. New content is written to all of them at once.
-func (s *uploadSession) requestTargets(ctx context.Context) error {
-	sealedSize := crypt.ComputeSealedSize(s.sealer.upload.Size)
-	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, &wire.BeginUploadRequest{
-		Shard: s.shard.index, FileId: s.id[:], SealedSize: sealedSize, FailedPeerIds: s.failedPeerIDs,
+func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
+	return &wire.BeginUploadRequest{
+		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.sealer.upload.Size), FailedPeerIds: s.failedPeerIDs,
 		LatePeerIds: s.gateway.scheduler.latePeers.listLatePeers(time.Now()),
-	})
+	}
+}
+
+// beginUpload commits the intent in a batch, and starts the first targets.
+func (s *uploadSession) beginUpload(ctx context.Context) error {
+	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: s.newIntentRequest()}}
+	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
+	switch {
+	case err != nil || s.sharedAppend != nil:
+		return err
+	case result.BeginUpload == nil:
+		return s.requestTargets(ctx)
+	}
+	return s.startNewTargets(result.BeginUpload)
+}
+
+// requestTargets calls BeginUpload, which adds holders to the volume if it needs them.
+func (s *uploadSession) requestTargets(ctx context.Context) error {
+	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, s.newIntentRequest())
 	if err != nil {
 		return err
 	}
+	return s.startNewTargets(answer)
+}
+
+// startNewTargets adds the targets that are new. New content is written to all of them at once.
+func (s *uploadSession) startNewTargets(answer *wire.BeginUploadResponse) error {
+	if err := s.addTargets(answer); err != nil {
+		return err
+	}
+	for _, target := range s.targets {
+		if !answer.Known && !target.hasCopy && target.state.Load() == targetIdle {
+			s.startTarget(target)
+		}
+	}
+	return nil
+}
+
+func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 	if s.file == nil {
+		sealedSize := crypt.ComputeSealedSize(s.sealer.upload.Size)
 		s.volumeID, s.file = answer.VolumeId, &wire.FileEntry{FileId: s.id[:], Generation: answer.Generation, SealedSize: sealedSize}
 	} else if answer.VolumeId != s.volumeID || answer.Generation != s.file.Generation {
 		return errGenerationChanged
@@ -169,26 +211,26 @@ func (s *uploadSession) requestTargets(ctx context.Context) error {
 		}
 		target := s.targets[index]
 		target.group, target.zone, target.network = offered.Group, offered.Zone, offered.Network
-		if !answer.Known && !target.hasCopy && target.state.Load() == targetIdle {
-			s.startTarget(target)
-		}
 	}
 	return nil
 }
 
 func (s *uploadSession) startTarget(target *uploadTarget) {
-	target.startedAt = time.Now()
-	target.expectProgress(writeStallTimeout)
-	target.state.Store(targetRunning)
+	target.markRunning()
 	s.transfers.Go(func() {
 		goroutine.GrowStack()
-		if target.err = s.establishCopy(s.transferContext, target); target.err != nil {
-			target.state.Store(targetFailed)
-		} else {
-			target.state.Store(targetSynced)
-		}
-		syncutil.Notify(s.changed)
+		s.finishTarget(target, s.establishCopy(s.transferContext, target))
 	})
+}
+
+// finishTarget may be called from any goroutine. It wakes the session unless too few copies are synced to meet the rule.
+func (s *uploadSession) finishTarget(target *uploadTarget, err error) {
+	if target.err = err; err != nil {
+		target.state.Store(targetFailed)
+	} else if target.state.Store(targetSynced); s.syncedCount.Add(1) < wire.AcknowledgementGroups {
+		return
+	}
+	syncutil.Notify(s.changed)
 }
 
 // targetStatus partitions the started targets at one instant.
@@ -337,6 +379,8 @@ func (s *uploadSession) awaitRemainingTargets() {
 	for s.reportSyncedTargets() {
 		s.renewIfDue()
 		select {
+		case <-s.transferContext.Done():
+			return
 		case <-s.changed:
 		case <-ticker.C:
 		}

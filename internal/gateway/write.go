@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -24,10 +25,7 @@ const (
 	partTimeout = 30 * time.Second
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	partBuffers     = sync.Pool{New: func() any { return new([wire.PartSize]byte) }}
-)
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // sealedPart is the payload of one append.
 type sealedPart struct {
@@ -52,11 +50,19 @@ func newSealer(upload *Upload, id crypt.FileID) *sealer {
 	if upload.spooled == nil {
 		for index := range countSegments(upload.Size) {
 			s.parts = append(s.parts, sync.OnceValue(func() sealedPart {
-				return newSealedPart(s.cipher.Seal(nil, sliceChunk(upload.data, index, segmentBytes), index*segmentChunks))
+				part := s.sealPart(sliceChunk(upload.data, index, segmentBytes), index)
+				upload.adoptBuffer(part.data)
+				return part
 			}))
 		}
 	}
 	return s
+}
+
+// sealPart returns a part whose data is from bufferpool.
+func (s *sealer) sealPart(plain []byte, index int64) sealedPart {
+	buffer := bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))
+	return newSealedPart(s.cipher.Seal(buffer[:0], plain, index*segmentChunks))
 }
 
 // usePart passes a part to use, which must not retain it.
@@ -70,17 +76,16 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 	}
 	defer buffers.Release(wire.PartSize)
 	chunks := getSegmentChunks(index, s.upload.Size)
-	plainBuffer, sealedBuffer := partBuffers.Get().(*[wire.PartSize]byte), partBuffers.Get().(*[wire.PartSize]byte)
-	defer partBuffers.Put(sealedBuffer)
-	plain := plainBuffer[:chunks.getPlainLength(s.upload.Size)]
+	plain := bufferpool.Get(int(chunks.getPlainLength(s.upload.Size)))
 	if _, err := s.upload.spooled.file.ReadAt(plain, chunks.getPlainOffset()); err != nil {
 		return fmt.Errorf("read spool file: %w", err)
 	}
 	if len(plain) > 0 && crc32.Checksum(plain, castagnoliTable) != s.upload.checksums[index] {
 		return fmt.Errorf("part %d of the spool file failed its checksum", index)
 	}
-	part := newSealedPart(s.cipher.Seal(sealedBuffer[:0], plain, chunks.first))
-	partBuffers.Put(plainBuffer)
+	part := s.sealPart(plain, index)
+	bufferpool.Put(plain)
+	defer bufferpool.Put(part.data)
 	return use(part)
 }
 

@@ -112,10 +112,14 @@ func validateAppend(request *wire.AppendRequest, payload []byte) (record, error)
 	if expected := min(wire.PartSize, target.size-request.Offset); int64(len(payload)) != expected {
 		return target, link.Errorf(link.CodeInvalid, "payload at offset %d has %d bytes; expected %d", request.Offset, len(payload), expected)
 	}
-	if actual := crc32.Checksum(payload, castagnoli); actual != request.PayloadCrc32C {
-		return target, link.Errorf(link.CodeCorrupt, "payload has CRC-32C %08x; payload_crc32c is %08x", actual, request.PayloadCrc32C)
+	return target, verifyPayload(payload, request.PayloadCrc32C)
+}
+
+func verifyPayload(payload []byte, expected uint32) error {
+	if actual := crc32.Checksum(payload, castagnoli); actual != expected {
+		return link.Errorf(link.CodeCorrupt, "payload has CRC-32C %08x; payload_crc32c is %08x", actual, expected)
 	}
-	return target, nil
+	return nil
 }
 
 // checkFences requires mu.
@@ -264,36 +268,43 @@ func (p *pack) matchesStoredCopy(target record, offset int64, payload []byte) bo
 }
 
 func (p *pack) writePart(w *write, offset int64, payload []byte) error {
-	target, err := p.allocateExtent(w)
-	if err != nil {
-		return err
+	if p.getTarget(w).offset == 0 {
+		if err := p.allocateExtents(w); err != nil {
+			return err
+		}
 	}
+	target := p.getTarget(w)
 	return p.withFile(func(file File) error { return target.writeChunks(file, payload, offset) })
 }
 
-// allocateExtent returns the write's target, after reserving the whole file's space if that is the first call.
-func (p *pack) allocateExtent(w *write) (record, error) {
+func (p *pack) getTarget(w *write) record {
 	p.mu.Lock()
-	target := w.target
-	p.mu.Unlock()
-	if target.offset != 0 {
-		return target, nil
+	defer p.mu.Unlock()
+	return w.target
+}
+
+// allocateExtents reserves adjacent extents for the writes that have none.
+func (p *pack) allocateExtents(writes ...*write) error {
+	var size int64
+	for _, w := range writes {
+		size += w.target.getExtentSize() // The size never changes, so it needs no lock.
 	}
-	size := target.getExtentSize()
 	if err := p.store.reserveBytes(size); err != nil {
-		return target, err
+		return err
 	}
-	defer p.store.usedBytes.Add(-size) // The reservation ends once the pack's size includes the extent.
+	defer p.store.usedBytes.Add(-size) // The reservation ends once the pack's size includes the extents.
 	if err := p.createFile(); err != nil {
-		return target, err
+		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w.target.offset == 0 {
-		w.target.offset = p.size
-		p.setSize(p.size + size)
+	for _, w := range writes {
+		if w.target.offset == 0 {
+			w.target.offset = p.size
+			p.setSize(p.size + w.target.getExtentSize())
+		}
 	}
-	return w.target, nil
+	return nil
 }
 
 // finishWrite commits a file whose parts have all arrived.

@@ -19,26 +19,34 @@ type commitRequest struct {
 // commitRecords makes records durable and then visible. It requires writeMu.
 func (p *pack) commitRecords(records ...record) error { return p.commit(nil, records...) }
 
-// commit is a group commit: the caller that obtains commitLock syncs once for every queued request.
 func (p *pack) commit(w *write, records ...record) error {
 	if err := p.createFile(); err != nil {
 		return err
 	}
-	request := &commitRequest{records: records, write: w, done: make(chan struct{})}
+	request := &commitRequest{records: records, write: w}
+	p.commitRequests(request)
+	return request.err
+}
+
+// commitRequests is a group commit: the caller that obtains commitLock syncs once for every queued request.
+// It requires an existing file, and sets each request's err.
+func (p *pack) commitRequests(requests ...*commitRequest) {
+	// The requests join one batch, which finishes them in order.
+	done := make(chan struct{})
+	requests[len(requests)-1].done = done
 	p.mu.Lock()
-	p.commitQueue = append(p.commitQueue, request)
+	p.commitQueue = append(p.commitQueue, requests...)
 	p.mu.Unlock()
 	select {
-	case <-request.done:
+	case <-done:
 	case p.commitLock <- struct{}{}:
 		select {
-		case <-request.done:
+		case <-done:
 		default:
 			p.commitBatch()
 		}
 		p.unlockCommits()
 	}
-	return request.err
 }
 
 func (p *pack) commitBatch() {
@@ -67,7 +75,9 @@ func (p *pack) commitBatch() {
 				request.err = p.applyRecords(request.records)
 			}
 		}
-		close(request.done)
+		if request.done != nil {
+			close(request.done)
+		}
 	}
 }
 

@@ -91,6 +91,9 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 	switch rapid.SampledFrom([]string{"append", "append", "append", "remove", "activate", "drop", "maintain"}).Draw(t, "request") {
 	case "append":
 		request := func() error { return f.appendFile(file) }
+		if len(file.data) <= wire.PartSize && rapid.Bool().Draw(t, "as a batch") {
+			request = func() error { return f.appendFiles(file)[0] }
+		}
 		if m.isFenced(number, file.generation, placement) {
 			return request, link.CodeFenced
 		}

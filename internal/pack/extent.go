@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"sync"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 )
 
@@ -17,8 +17,6 @@ const (
 	// scanSize is the read length of scrubbing and compaction.
 	scanSize = 4 * chunkSize
 )
-
-var extentBuffers = sync.Pool{New: func() any { return new([checksumSize + chunkSize]byte) }}
 
 func countChunks(size int64) int64 { return (size + chunkSize - 1) / chunkSize }
 
@@ -39,13 +37,20 @@ func (r *record) computeChecksums(data []byte, offset int64) []byte {
 	return table
 }
 
+// appendExtent appends the extent of a whole file, with its padding.
+func (r *record) appendExtent(buffer, data []byte) []byte {
+	end := len(buffer) + int(r.getExtentSize())
+	buffer = append(append(buffer, r.computeChecksums(data, 0)...), data...)
+	return append(buffer, make([]byte, end-len(buffer))...)
+}
+
 // writeChunks stores whole chunks that start at offset within the file.
 func (r *record) writeChunks(file io.WriterAt, data []byte, offset int64) error {
 	if int64(len(data)) == r.size && r.size <= chunkSize {
 		// The table and the data are adjacent, and a copy of one chunk costs less than a second write.
-		buffer := extentBuffers.Get().(*[checksumSize + chunkSize]byte)
-		defer extentBuffers.Put(buffer)
-		return writeAt(file, append(append(buffer[:0], r.computeChecksums(data, offset)...), data...), r.offset)
+		buffer := bufferpool.Get(int(r.getExtentSize()))
+		defer bufferpool.Put(buffer)
+		return writeAt(file, r.appendExtent(buffer[:0], data), r.offset)
 	}
 	if err := writeAt(file, r.computeChecksums(data, offset), r.offset+offset/chunkSize*checksumSize); err != nil {
 		return err

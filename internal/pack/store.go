@@ -141,19 +141,23 @@ func (s *Store) beginRequest() error {
 	return nil
 }
 
-// endRequest gives a file system error its link code.
 func (s *Store) endRequest(err *error) {
 	s.closeMu.RUnlock()
+	*err = s.classifyError(*err)
+}
+
+// classifyError gives a file system error its link code, and records it in the store's health.
+func (s *Store) classifyError(err error) error {
 	switch {
-	case *err == nil || link.GetCode(*err) != link.CodeInternal && !isFileSystemError(*err):
-	case isDiskFull(*err):
+	case err == nil || link.GetCode(err) != link.CodeInternal && !isFileSystemError(err):
+		return err
+	case isDiskFull(err):
 		s.isLowOnSpace.Store(true)
-		*err = link.Errorf(link.CodeFull, "disk is full: %v", *err)
-	default:
-		s.hasRecentError.Store(true)
-		syncutil.Notify(s.probeWakeup)
-		*err = link.Errorf(link.CodeUnavailable, "disk error: %v", *err)
+		return link.Errorf(link.CodeFull, "disk is full: %v", err)
 	}
+	s.hasRecentError.Store(true)
+	syncutil.Notify(s.probeWakeup)
+	return link.Errorf(link.CodeUnavailable, "disk error: %v", err)
 }
 
 func isFileSystemError(err error) bool { return isDiskFull(err) || errors.As(err, new(*fs.PathError)) }

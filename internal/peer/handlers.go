@@ -22,6 +22,7 @@ func (d *daemon) newMux() *link.Mux {
 	wire.Read.HandleWithPooledPayload(mux, d.handleRead)
 	wire.Read.HandleInline(mux, d.handleCachedRead)
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
+	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		return nil, d.store.Remove(request)
 	})
@@ -82,14 +83,34 @@ func (d *daemon) handleCachedRead(request *wire.ReadRequest) (*wire.ReadResponse
 	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, nil
 }
 
-func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+func (d *daemon) admitAppend(volumeID uint64) error {
 	syncutil.Notify(d.activityWakeup)
 	if d.settings.Load().Leaving {
-		return nil, nil, link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", request.VolumeId)
+		return link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", volumeID)
+	}
+	return nil
+}
+
+func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+	if err := d.admitAppend(request.VolumeId); err != nil {
+		return nil, nil, err
 	}
 	isComplete, err := d.store.Append(request, payload)
 	bufferpool.Put(payload)
 	return &wire.AppendResponse{Complete: isComplete}, nil, err
+}
+
+func (d *daemon) handleAppendFiles(_ context.Context, request *wire.AppendFilesRequest, payload []byte) (*wire.AppendFilesResponse, []byte, error) {
+	if err := d.admitAppend(request.VolumeId); err != nil {
+		return nil, nil, err
+	}
+	fileErrors, err := d.store.AppendFiles(request, payload)
+	bufferpool.Put(payload)
+	response := &wire.AppendFilesResponse{Statuses: make([]*wire.ItemStatus, len(fileErrors))}
+	for index, fileErr := range fileErrors {
+		response.Statuses[index] = wire.EncodeStatus(fileErr)
+	}
+	return response, nil, err
 }
 
 // handleInventory refuses while the disk fails, because a leader would write off copies that may be only unreadable.

@@ -21,31 +21,33 @@ type uploadKey struct{ volumeID, generation uint64 }
 
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
 func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
-	file, err := l.readFile(request.FileId)
-	if err == nil && (!catalog.HasGeneration(file) || !l.isPublished(file)) {
-		file, err = l.commitIntent(ctx, request)
+	var file *catalogpb.FileRecord
+	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
+	if err == nil {
+		_, err = l.executeWrite(ctx, write)
 	}
 	if err != nil {
 		return nil, err
 	}
-	var plan *uploadPlan
-	l.plan(func(table *roster.Table) {
-		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
-		if len(request.FailedPeerIds) > 0 {
-			l.closeVolume(file.VolumeId)
-		}
-		plan = l.planUpload(table, file, request.FailedPeerIds)
-	})
-	if !plan.getSpread().covers(plan.required) || plan.vacancyCount > 0 {
+	plan := l.planIntent(file, request.FailedPeerIds)
+	if !plan.isComplete() {
 		if plan, err = l.growVolume(ctx, file, request.FailedPeerIds); err != nil {
 			return nil, err
 		}
 	}
-	achieved := plan.getSpread().limit(plan.required)
-	return &wire.BeginUploadResponse{
-		VolumeId: file.VolumeId, Generation: file.Generation, Known: file.State == catalogpb.FileRecord_STATE_COMMITTED,
-		Targets: plan.targets, ZoneCount: uint32(achieved.zones), NetworkCount: uint32(achieved.networks),
-	}, nil
+	return plan.encode(file), nil
+}
+
+// planIntent starts or renews the timeout of a file's generation, and chooses its targets.
+func (l *Leader) planIntent(file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan) {
+	l.plan(func(table *roster.Table) {
+		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
+		if len(failedPeerIDs) > 0 {
+			l.closeVolume(file.VolumeId)
+		}
+		plan = l.planUpload(table, file, failedPeerIDs)
+	})
+	return plan
 }
 
 // isPublished reports whether the volume in memory is as new as a record read from disk, which can be a batch ahead.
@@ -60,22 +62,34 @@ func (l *Leader) isPublished(file *catalogpb.FileRecord) bool {
 	return volume.Pending.Contains(file.Generation)
 }
 
-func (l *Leader) commitIntent(ctx context.Context, request *wire.BeginUploadRequest) (*catalogpb.FileRecord, error) {
+// prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
+func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
+	file, err := l.readFile(request.FileId)
+	if err != nil {
+		return preparedWrite{}, err
+	}
+	if catalog.HasGeneration(file) && l.isPublished(file) {
+		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return respond(file), nil }}, nil
+	}
 	var volume *openVolume
-	var err error
 	l.plan(func(table *roster.Table) { volume, err = l.reserveVolume(table, request) })
 	if err != nil {
-		return nil, err
+		return preparedWrite{}, err
 	}
 	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id}
 	if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = volume.peerIDs
 	}
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_BeginUpload{BeginUpload: command}})
-	if err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
-		l.plan(func(*roster.Table) { l.releaseVolume(volume.id, request.FileId) })
+	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
+		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
+			l.plan(func(*roster.Table) { l.releaseVolume(volume.id, request.FileId) })
+		}
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		return respond(result.File), nil
 	}
-	return result.File, err
+	return preparedWrite{&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_BeginUpload{BeginUpload: command}}, finish}, nil
 }
 
 // uploadPlan is a choice of targets among a volume's online holders.
@@ -89,6 +103,19 @@ type uploadPlan struct {
 }
 
 func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
+
+// isComplete reports whether the volume needs no further holder.
+func (p *uploadPlan) isComplete() bool {
+	return p.getSpread().covers(p.required) && p.vacancyCount <= 0
+}
+
+func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadResponse {
+	achieved := p.getSpread().limit(p.required)
+	return &wire.BeginUploadResponse{
+		VolumeId: file.VolumeId, Generation: file.Generation, Known: file.State == catalogpb.FileRecord_STATE_COMMITTED,
+		Targets: p.targets, ZoneCount: uint32(achieved.zones), NetworkCount: uint32(achieved.networks),
+	}
+}
 
 // planUpload chooses the holders that have the file, then those that the spread needs, and for new content others up
 // to the target count.
@@ -190,9 +217,18 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 
 // CommitUpload commits a file whose synced copies span three churn groups.
 func (l *Leader) CommitUpload(ctx context.Context, request *wire.CommitUploadRequest) (*wire.CommitUploadResponse, error) {
+	write, err := l.prepareCommit(request)
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.executeWrite(ctx, write)
+	return result.GetCommitUpload(), err
+}
+
+func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite, error) {
 	volume := l.Shard.GetVolume(request.VolumeId)
 	if volume == nil {
-		return nil, link.Errorf(link.CodeAborted, "volume %016x does not exist", request.VolumeId)
+		return preparedWrite{}, link.Errorf(link.CodeAborted, "volume %016x does not exist", request.VolumeId)
 	}
 	var factors []policy.Factors
 	var onlinePlacements, offlinePlacements []uint32
@@ -212,23 +248,25 @@ func (l *Leader) CommitUpload(ctx context.Context, request *wire.CommitUploadReq
 		}
 	})
 	if achieved := countSpread(factors); !achieved.covers(groupSpread) {
-		return nil, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
+		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
 	owed := slices.Concat(onlinePlacements, offlinePlacements)
 	owed = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{
+	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{
 		CommitUpload: &catalogpb.CommitUpload{
 			FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation,
 			SyncedPlacements: request.Placements, OwedPlacements: owed, Reference: request.Reference,
 		},
-	}})
-	if err != nil {
-		return nil, err
-	}
-	l.mutex.Lock()
-	delete(l.uploads, uploadKey{request.VolumeId, request.Generation})
-	l.mutex.Unlock()
-	return &wire.CommitUploadResponse{Created: result.Changed}, nil
+	}}
+	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.uploads, uploadKey{request.VolumeId, request.Generation})
+		return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{Created: result.Changed}}, nil
+	}}, nil
 }
 
 // RenewUpload postpones the abort of a pending generation.

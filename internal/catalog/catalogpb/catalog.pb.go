@@ -138,7 +138,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type ShardMeta struct {
@@ -606,6 +606,7 @@ type ShardCommand struct {
 	//	*ShardCommand_UpdateCopies
 	//	*ShardCommand_RecoverVolume
 	//	*ShardCommand_Name
+	//	*ShardCommand_Batch
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -729,6 +730,15 @@ func (x *ShardCommand) GetName() *wire.NameCommand {
 	return nil
 }
 
+func (x *ShardCommand) GetBatch() *CommandBatch {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -769,6 +779,10 @@ type ShardCommand_Name struct {
 	Name *wire.NameCommand `protobuf:"bytes,30,opt,name=name,proto3,oneof"`
 }
 
+type ShardCommand_Batch struct {
+	Batch *CommandBatch `protobuf:"bytes,8,opt,name=batch,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -787,6 +801,53 @@ func (*ShardCommand_RecoverVolume) isShardCommand_Command() {}
 
 func (*ShardCommand_Name) isShardCommand_Command() {}
 
+func (*ShardCommand_Batch) isShardCommand_Command() {}
+
+// CommandBatch applies commands in order. Each is accepted or rejected by itself.
+type CommandBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*ShardCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandBatch) Reset() {
+	*x = CommandBatch{}
+	mi := &file_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandBatch) ProtoMessage() {}
+
+func (x *CommandBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
+func (*CommandBatch) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommandBatch) GetCommands() []*ShardCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 // BeginUpload gives new content a generation. Content that is known, or that may still have copies, keeps its volume.
 type BeginUpload struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +862,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +874,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +887,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -872,7 +933,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +945,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +958,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -952,7 +1013,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1025,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1038,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1006,7 +1067,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1079,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1092,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1066,7 +1127,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1139,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1152,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1128,7 +1189,7 @@ type ChangeHolder struct {
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1201,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1214,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -1195,7 +1256,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1268,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1281,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1269,7 +1330,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1342,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1355,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -1381,7 +1442,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1454,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1467,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -1458,7 +1519,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1531,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1544,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -1552,7 +1613,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1625,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1638,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -1652,7 +1713,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\x12\n" +
 	"\x04owed\x18\x06 \x01(\fR\x04owed\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x1c\n" +
-	"\tunremoved\x18\b \x01(\fR\tunremoved\"\x84\x05\n" +
+	"\tunremoved\x18\b \x01(\fR\tunremoved\"\xbc\x05\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -1663,8 +1724,11 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rchange_holder\x18\x06 \x01(\v2\x1e.holdfast.catalog.ChangeHolderH\x00R\fchangeHolder\x12E\n" +
 	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x12L\n" +
 	"\x0erecover_volume\x18( \x01(\v2#.holdfast.wire.RecoverVolumeRequestH\x00R\rrecoverVolume\x120\n" +
-	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04nameB\t\n" +
-	"\acommand\"\x7f\n" +
+	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04name\x126\n" +
+	"\x05batch\x18\b \x01(\v2\x1e.holdfast.catalog.CommandBatchH\x00R\x05batchB\t\n" +
+	"\acommand\"J\n" +
+	"\fCommandBatch\x12:\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x7f\n" +
 	"\vBeginUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x02 \x01(\x03R\n" +
@@ -1752,7 +1816,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
@@ -1761,48 +1825,51 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*VolumeRecord)(nil),                // 4: holdfast.catalog.VolumeRecord
 	(*HolderRecord)(nil),                // 5: holdfast.catalog.HolderRecord
 	(*ShardCommand)(nil),                // 6: holdfast.catalog.ShardCommand
-	(*BeginUpload)(nil),                 // 7: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                // 8: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                 // 9: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),             // 10: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                   // 11: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                // 12: holdfast.catalog.ChangeHolder
-	(*UpdateCopies)(nil),                // 13: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 14: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 15: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 16: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 17: holdfast.catalog.RecordHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 18: holdfast.wire.RecoverVolumeRequest
-	(*wire.NameCommand)(nil),            // 19: holdfast.wire.NameCommand
-	(*wire.FileVersion)(nil),            // 20: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 21: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 22: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 23: holdfast.wire.Observation
+	(*CommandBatch)(nil),                // 7: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                 // 8: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                // 9: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                 // 10: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),             // 11: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                   // 12: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                // 13: holdfast.catalog.ChangeHolder
+	(*UpdateCopies)(nil),                // 14: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 15: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 16: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 17: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 18: holdfast.catalog.RecordHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 19: holdfast.wire.RecoverVolumeRequest
+	(*wire.NameCommand)(nil),            // 20: holdfast.wire.NameCommand
+	(*wire.FileVersion)(nil),            // 21: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 22: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 23: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 24: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
 	5,  // 1: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	7,  // 2: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	8,  // 3: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	9,  // 4: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	10, // 5: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	11, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	12, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	13, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	18, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	19, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	20, // 11: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 12: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	14, // 13: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	21, // 14: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	22, // 15: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	17, // 16: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	23, // 17: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 2: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	9,  // 3: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	10, // 4: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	11, // 5: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	12, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	13, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	14, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	19, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	20, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	7,  // 11: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	6,  // 12: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	21, // 13: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 14: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	15, // 15: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 16: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	23, // 17: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	18, // 18: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	24, // 19: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -1820,8 +1887,9 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_UpdateCopies)(nil),
 		(*ShardCommand_RecoverVolume)(nil),
 		(*ShardCommand_Name)(nil),
+		(*ShardCommand_Batch)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[14].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[15].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -1832,7 +1900,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// maxSharedFileBytes is the size of the largest file that shares its appends. Above it, a call and a sync cost little
+// beside the bytes.
+const maxSharedFileBytes = 256 << 10
+
+// sharedAppend writes small uploads that have the same volume and targets, with one call to each target.
+type sharedAppend struct {
+	intent   *wire.BeginUploadResponse
+	sessions []*uploadSession
+	// targets[i][j] is the target of sessions[j] for intent.Targets[i].
+	targets      [][]*uploadTarget
+	payloadBytes int64
+
+	// The calls are cancelled once memberCount reaches zero, and the buffers released once callCount does.
+	memberCount, callCount atomic.Int64
+	cancel                 context.CancelFunc
+}
+
+// canShareAppend reports whether a small file must be written to all of an intent's targets. intent may be nil.
+func (s *uploadSession) canShareAppend(intent *wire.BeginUploadResponse) bool {
+	upload := s.sealer.upload
+	return upload.spooled == nil && upload.Size <= maxSharedFileBytes && len(intent.GetTargets()) > 0 && !intent.Known &&
+		!slices.ContainsFunc(intent.Targets, (*wire.UploadTarget).GetHasCopy)
+}
+
+// startSharedAppends starts the targets of uploads for which canShareAppend holds.
+func (g *Gateway) startSharedAppends(writes []*queuedWrite) {
+	var appends []*sharedAppend
+	for _, write := range writes {
+		session, intent := write.session, write.result.BeginUpload
+		_ = session.addTargets(intent) // A first intent contradicts no earlier one.
+		index := slices.IndexFunc(appends, func(a *sharedAppend) bool { return a.canAdd(intent, session.file.SealedSize) })
+		if index < 0 {
+			index, appends = len(appends), append(appends, &sharedAppend{intent: intent, targets: make([][]*uploadTarget, len(session.targets))})
+		}
+		appends[index].addSession(session)
+	}
+	for _, a := range appends {
+		var ctx context.Context
+		ctx, a.cancel = context.WithCancel(g.ctx)
+		g.startGoroutine(func() { a.sendFiles(ctx, g) })
+	}
+}
+
+func (a *sharedAppend) canAdd(intent *wire.BeginUploadResponse, sealedSize int64) bool {
+	return a.intent.VolumeId == intent.VolumeId && a.payloadBytes+sealedSize <= wire.PartSize &&
+		slices.EqualFunc(a.intent.Targets, intent.Targets, func(left, right *wire.UploadTarget) bool {
+			return left.PeerId == right.PeerId && left.Placement == right.Placement
+		})
+}
+
+func (a *sharedAppend) addSession(session *uploadSession) {
+	a.sessions, session.sharedAppend = append(a.sessions, session), a
+	a.payloadBytes += session.file.SealedSize
+	a.memberCount.Add(1)
+	// The upload's memory reservation also covers its share of the payload, so it lasts until the calls have ended.
+	session.sealer.upload.referenceCount.Add(1)
+	for index, target := range session.targets {
+		target.markRunning()
+		a.targets[index] = append(a.targets[index], target)
+	}
+}
+
+// removeMember is called once by each session that no longer needs the calls.
+func (a *sharedAppend) removeMember() {
+	if a.memberCount.Add(-1) == 0 {
+		a.cancel()
+	}
+}
+
+func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
+	payload, files := bufferpool.Get(int(a.payloadBytes))[:0], make([]*wire.FileEntry, len(a.sessions))
+	for index, session := range a.sessions {
+		payload, files[index] = session.sealer.cipher.Seal(payload, session.sealer.upload.data, 0), session.file
+	}
+	checksum := crc32.Checksum(payload, castagnoliTable)
+	a.callCount.Store(int64(len(a.targets)))
+	send := func(targets []*uploadTarget) {
+		a.callPeer(ctx, targets, &wire.AppendFilesRequest{
+			VolumeId: a.intent.VolumeId, Placement: targets[0].placement, Files: files, PayloadCrc32C: checksum,
+		}, payload)
+		if a.callCount.Add(-1) > 0 {
+			return
+		}
+		bufferpool.Put(payload)
+		for _, session := range a.sessions {
+			session.sealer.upload.releaseReference()
+		}
+	}
+	for _, targets := range a.targets[1:] {
+		g.startGoroutine(func() { send(targets) })
+	}
+	send(a.targets[0])
+}
+
+// callPeer sends the files to the peer that targets have in common, and finishes the targets.
+func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, request *wire.AppendFilesRequest, payload []byte) {
+	peer := targets[0].peer
+	var response *wire.AppendFilesResponse
+	callErr := peer.guardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+		response, _, err = wire.AppendFiles.CallWithPayload(ctx, caller, request, payload)
+		if err == nil && len(response.Statuses) != len(targets) {
+			err = fmt.Errorf("the response has %d statuses for %d files", len(response.Statuses), len(targets))
+		}
+		return err
+	})
+	var writtenBytes int64
+	for index, session := range a.sessions {
+		err := callErr
+		if err == nil {
+			if err = response.Statuses[index].DecodeError(); err == nil {
+				writtenBytes += session.file.SealedSize
+			} else {
+				err = fmt.Errorf("peer %016x: %w", peer.id, err)
+			}
+		}
+		session.finishTarget(targets[index], err)
+	}
+	peer.scheduler.gateway.metrics.writtenBytes.Add(float64(writtenBytes))
+}

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func (p *mockPeer) handleAppendFiles(ctx context.Context, request *wire.AppendFilesRequest, payload []byte) (*wire.AppendFilesResponse, []byte, error) {
+	if crc32.Checksum(payload, castagnoliTable) != request.PayloadCrc32C || len(payload) > wire.PartSize {
+		return nil, nil, link.Errorf(link.CodeInvalid, "invalid payload of %d bytes", len(payload))
+	}
+	response := &wire.AppendFilesResponse{}
+	for _, file := range request.Files {
+		data := payload[:file.SealedSize]
+		_, _, err := p.handleAppend(ctx, &wire.AppendRequest{File: file, WriterId: rand.Uint64(), PayloadCrc32C: crc32.Checksum(data, castagnoliTable)}, data)
+		response.Statuses, payload = append(response.Statuses, wire.EncodeStatus(err)), payload[len(data):]
+	}
+	return response, nil, nil
+}
+
+func (c *mockCluster) writeBatch(ctx context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+	response := &wire.WriteBatchResponse{}
+	for _, write := range request.Writes {
+		var err error
+		result := &wire.ShardWriteResult{}
+		if intent := write.GetBeginUpload(); intent != nil {
+			result.BeginUpload, err = c.beginUpload(ctx, intent)
+		} else {
+			result.CommitUpload, err = c.commitUpload(ctx, write.GetCommitUpload())
+		}
+		result.Status = wire.EncodeStatus(err)
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+// storeConcurrently starts uploadCount uploads at one instant, and returns their files and errors.
+func storeConcurrently(t *testing.T, c *mockCluster, g *Gateway, uploadCount, size int) ([]testFile, []error) {
+	files, uploadErrors := make([]testFile, uploadCount), make([]error, uploadCount)
+	var uploads sync.WaitGroup
+	for index := range files {
+		files[index] = c.generateFile(uint64(index), size+index)
+		uploads.Go(func() { _, uploadErrors[index] = storeFile(t, g, files[index], int64(size+index)) })
+	}
+	uploads.Wait()
+	return files, uploadErrors
+}
+
+func TestConcurrentUploadsShareCalls(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const uploadCount = 100 // Their bytes exceed one call's payload.
+		var batchCount, appendCallCount atomic.Int64
+		wire.WriteBatch.Handle(c.leader.mux, func(ctx context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+			batchCount.Add(1)
+			time.Sleep(time.Millisecond)
+			return c.writeBatch(ctx, request)
+		})
+		// The peer refuses one file of a call, which must fail no other.
+		refused := c.generateFile(7, 20_007)
+		wire.AppendFiles.HandleWithPayload(c.peers[0].mux, func(ctx context.Context, request *wire.AppendFilesRequest, payload []byte) (*wire.AppendFilesResponse, []byte, error) {
+			appendCallCount.Add(1)
+			time.Sleep(time.Millisecond)
+			response, _, err := c.peers[0].handleAppendFiles(ctx, request, payload)
+			for index, file := range request.Files {
+				if string(file.FileId) == string(refused.id[:]) {
+					response.Statuses[index] = wire.EncodeStatus(link.Errorf(link.CodeFull, "no space"))
+				}
+			}
+			return response, nil, err
+		})
+		files, uploadErrors := storeConcurrently(t, c, g, uploadCount, 20_000)
+		for index, file := range files {
+			if isRefused := errors.Is(uploadErrors[index], ErrRefused); isRefused != (file.id == refused.id) {
+				t.Errorf("upload %d returned %v", index, uploadErrors[index])
+			} else if !isRefused {
+				expectRead(t, g, file, nil)
+			}
+		}
+		if batchCount.Load() > 4 || appendCallCount.Load() > 4 {
+			t.Errorf("%d uploads took %d batches and %d calls to one peer; expected at most 4 of each", uploadCount, batchCount.Load(), appendCallCount.Load())
+		}
+	})
+}
+
+func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const peerLatency = 200 * time.Millisecond
+		for _, peer := range c.peers {
+			peer.latency.Store(int64(peerLatency))
+		}
+		c.leader.latency.Store(int64(time.Millisecond))
+		var uploads sync.WaitGroup
+		uploads.Go(func() { storeConcurrently(t, c, g, 10, 100) })
+		time.Sleep(3 * time.Millisecond)
+		startedAt := time.Now()
+		expectStore(t, g, c.generateFile(100, 100), true)
+		if elapsed := time.Since(startedAt); elapsed > peerLatency+maxCommitDelay {
+			t.Errorf("the upload took %v; expected at most %v", elapsed, peerLatency+maxCommitDelay)
+		}
+		uploads.Wait()
+	})
+}
+
+func TestCancelledUploadLeavesSharedAppendRunning(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.leader.latency.Store(int64(time.Millisecond))
+		c.peers[0].latency.Store(int64(100 * time.Millisecond))
+		var uploads sync.WaitGroup
+		// The timeouts end while the intent is queued, while it is being committed, and during the append.
+		for index, timeout := range []time.Duration{time.Hour, time.Microsecond, 1500 * time.Microsecond, 50 * time.Millisecond, time.Hour} {
+			uploads.Go(func() {
+				time.Sleep(time.Duration(index))
+				file := c.generateFile(uint64(index), 5000)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				upload, err := g.Receive(ctx, bytes.NewReader(file.data), -1)
+				if err == nil {
+					_, err = g.Store(ctx, upload, nil)
+					upload.Close()
+				}
+				if (err == nil) != (timeout == time.Hour) {
+					t.Errorf("the upload with a timeout of %v returned %v", timeout, err)
+				}
+			})
+		}
+		uploads.Wait()
+		time.Sleep(time.Second)
+		if !g.uploadMemory.tryAcquire(uploadMemoryBytes) {
+			t.Error("upload memory is still reserved")
+		}
+		g.uploadMemory.release(uploadMemoryBytes)
+	})
+}

@@ -1,0 +1,97 @@
+package shardleader
+
+import (
+	"context"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// preparedWrite is a request whose command, if it needs one, is ready to be proposed.
+type preparedWrite struct {
+	command *catalogpb.ShardCommand
+	// finish is called exactly once, with the command's result or the reason for which it has none in result.Err.
+	finish func(result catalog.Result) (*wire.ShardWriteResult, error)
+}
+
+// WriteBatch executes independent writes with at most one Raft entry. A write's failure affects no other.
+func (l *Leader) WriteBatch(ctx context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+	if len(request.Writes) > wire.MaxBatchItems {
+		return nil, link.Errorf(link.CodeInvalid, "batch has %d writes; the limit is %d", len(request.Writes), wire.MaxBatchItems)
+	}
+	results, writes := make([]*wire.ShardWriteResult, len(request.Writes)), make([]preparedWrite, len(request.Writes))
+	batch := &catalogpb.CommandBatch{}
+	for index, write := range request.Writes {
+		var err error
+		if writes[index], err = l.prepareWrite(write); err != nil {
+			results[index] = &wire.ShardWriteResult{Status: wire.EncodeStatus(err)}
+		} else if command := writes[index].command; command != nil {
+			batch.Commands = append(batch.Commands, command)
+		}
+	}
+	var outcome catalog.Result
+	var proposalErr error
+	if len(batch.Commands) > 0 {
+		outcome, proposalErr = Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+	}
+	for index, write := range writes {
+		if results[index] != nil {
+			continue
+		}
+		result := catalog.Result{Err: proposalErr}
+		if write.command != nil && proposalErr == nil {
+			result, outcome.Batch = outcome.Batch[0], outcome.Batch[1:]
+		}
+		var err error
+		if results[index], err = write.finish(result); err != nil {
+			results[index] = &wire.ShardWriteResult{Status: wire.EncodeStatus(err)}
+		}
+	}
+	if proposalErr != nil {
+		return nil, proposalErr
+	}
+	return &wire.WriteBatchResponse{Results: results}, nil
+}
+
+func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
+	switch write := write.GetWrite().(type) {
+	case *wire.ShardWrite_BeginUpload:
+		if _, err := crypt.ParseFileID(write.BeginUpload.FileId); err != nil {
+			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
+		}
+		return l.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
+			if plan := l.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
+				return &wire.ShardWriteResult{BeginUpload: plan.encode(file)}
+			}
+			return &wire.ShardWriteResult{}
+		})
+	case *wire.ShardWrite_CommitUpload:
+		if _, err := crypt.ParseFileID(write.CommitUpload.FileId); err != nil {
+			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
+		}
+		return l.prepareCommit(write.CommitUpload)
+	case *wire.ShardWrite_ChangeName:
+		name := &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: write.ChangeName}}
+		return preparedWrite{
+			command: &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: name}},
+			finish: func(result catalog.Result) (*wire.ShardWriteResult, error) {
+				return &wire.ShardWriteResult{ChangeName: result.Name}, result.Err
+			},
+		}, nil
+	}
+	return preparedWrite{}, link.Errorf(link.CodeInvalid, "write has an unknown type; upgrade this coordinator")
+}
+
+// executeWrite commits a write with a Raft entry of its own.
+func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) (*wire.ShardWriteResult, error) {
+	var result catalog.Result
+	if write.command != nil {
+		var err error
+		result, err = Propose(ctx, l.Group, write.command)
+		result.Err = err
+	}
+	return write.finish(result)
+}

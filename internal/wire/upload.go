@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"math"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+)
+
+// MaxBatchItems is the largest number of files in AppendFiles, and of writes in WriteBatch.
+const MaxBatchItems = 512
+
+// The batched calls of the upload path. A peer serves AppendFiles, and a shard's leader WriteBatch.
+var (
+	AppendFiles = link.Method[AppendFilesRequest, AppendFilesResponse]{ID: 39, Name: "AppendFiles"}
+	WriteBatch  = link.Method[WriteBatchRequest, WriteBatchResponse]{ID: 119, Name: "WriteBatch"}
+)
+
+// EncodeStatus converts the error of a batch's item, which may be nil.
+func EncodeStatus(err error) *ItemStatus {
+	if err == nil {
+		return nil
+	}
+	// A path in the message may have any bytes, but protobuf refuses to encode invalid UTF-8.
+	return &ItemStatus{Code: uint32(link.GetCode(err)), Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
+}
+
+// DecodeError reverses EncodeStatus.
+func (s *ItemStatus) DecodeError() error {
+	if s.GetCode() == uint32(link.CodeOK) {
+		return nil
+	}
+	return &link.Error{Code: link.Code(min(s.Code, math.MaxUint8)), Message: s.Message}
+}
