@@ -39,6 +39,8 @@ const (
 	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
+	// Names are cached in a further one part in nameCacheShare of Config.CacheBytes.
+	nameCacheShare = 16
 	// drainTimeout is how long running requests may continue after a shutdown begins.
 	drainTimeout = 10 * time.Second
 )
@@ -136,7 +138,9 @@ func Run(ctx context.Context, config Config) error {
 	defer files.Close()
 	files.RegisterHandlers(mux)
 	wire.GetPeerReads.Handle(mux, files.GetPeerReads)
-	d.names = names.New(names.Config{Key: config.Cluster.Key, Files: files, Cluster: d.cluster, Logger: config.Logger})
+	d.names = names.New(names.Config{
+		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
+	})
 	defer d.names.Close()
 	d.dashboard = d.newDashboard(pool)
 	metrics.MustRegister(d.dashboard)

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,79 +11,55 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// A shard has at most readBatchConcurrency read calls in flight, and the reads that arrive meanwhile share the next
-// call. A read never joins a call that was sent before it began, so it stays linearizable.
+// The reads that arrive while a shard has a call in flight share the next call. A read never joins a call that was
+// sent before it began, so it stays linearizable.
 const (
-	readBatchConcurrency = 8
 	// maxReadBatchSize keeps a response of the largest records below the link's message limit.
 	maxReadBatchSize = 128
+	// maxReadBatchDelay is the longest that a batch waits for the call before it.
+	maxReadBatchDelay = 10 * time.Millisecond
 )
 
-type pendingRead struct {
-	ctx   context.Context
-	key   []byte
+type readResult struct {
 	value []byte
-	err   error
-	done  chan struct{}
+	// cursor is nil if the value must not be cached.
+	cursor *wire.NameCursor
+	err    error
 }
 
 // readRecord decodes the current value of key into record, and reports whether the key exists.
 func (s *Store) readRecord(ctx context.Context, shard *shard, key []byte, record proto.Message) (bool, error) {
-	read := &pendingRead{ctx: ctx, key: key, done: make(chan struct{})}
-	for queue := shard.reads; ; queue = nil {
-		select {
-		case queue <- read:
-		case <-read.done:
-			if read.err != nil || len(read.value) == 0 {
-				return false, read.err
-			}
-			return true, decodeRecord(read.value, record)
-		case <-ctx.Done():
-			return false, fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
-		case <-s.ctx.Done():
-			return false, fmt.Errorf("%w: the gateway is stopping", gateway.ErrUnavailable)
-		}
-	}
+	return shard.readValue(ctx, key).decodeInto(record)
 }
 
-func (s *shard) sendReadBatches(ctx context.Context) {
-	var batch []*pendingRead
-	for {
-		select {
-		case first := <-s.reads:
-			batch = s.drainReads(append(batch[:0], first))
-		case <-ctx.Done():
-			return
-		}
-		request := &wire.GetNamesRequest{Shard: s.index, Keys: make([][]byte, len(batch))}
-		for index, read := range batch {
-			request.Keys[index] = read.key
-		}
-		response, err := callShard(ctx, s, wire.GetNames, request)
-		if err == nil && len(response.Values) != len(batch) {
-			err = fmt.Errorf("shard %d returned %d values for %d keys", s.index, len(response.Values), len(batch))
-		}
-		for index, read := range batch {
-			if read.err = err; err == nil {
-				read.value = response.Values[index]
-			}
-			close(read.done)
-		}
-		clear(batch)
+func (s *shard) readValue(ctx context.Context, key []byte) readResult {
+	result, ok := s.reads.Load(ctx, string(key))
+	if !ok {
+		result.err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
 	}
+	return result
 }
 
-// drainReads appends the queued reads whose callers still wait.
-func (s *shard) drainReads(batch []*pendingRead) []*pendingRead {
-	for len(batch) < maxReadBatchSize {
-		select {
-		case read := <-s.reads:
-			if read.ctx.Err() == nil {
-				batch = append(batch, read)
-			}
-		default:
-			return batch
+func (r readResult) decodeInto(record proto.Message) (isFound bool, err error) {
+	if r.err != nil || len(r.value) == 0 {
+		return false, r.err
+	}
+	return true, decodeRecord(r.value, record)
+}
+
+func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
+	request, results := &wire.GetNamesRequest{Shard: s.index, Keys: make([][]byte, len(keys))}, make([]readResult, len(keys))
+	for index, key := range keys {
+		request.Keys[index] = []byte(key)
+	}
+	response, err := callShard(ctx, s, wire.GetNames, request)
+	if err == nil && len(response.Values) != len(keys) {
+		err = fmt.Errorf("shard %d returned %d values for %d keys", s.index, len(response.Values), len(keys))
+	}
+	for index := range results {
+		if results[index].err = err; err == nil {
+			results[index] = readResult{value: response.Values[index], cursor: response.Cursor}
 		}
 	}
-	return batch
+	return results
 }

@@ -4,6 +4,7 @@
 // linearizable. A listing merges one linearizable read of each shard; it is not a snapshot across shards.
 //
 // Invariants:
+//   - A cached object is used only under its shard's lease, and is dropped before a change to it is committed.
 //   - A file has a name's reference before the name is committed, and loses it only after the name is gone.
 //   - A reference without a name is removed only after its name's shard has committed that it will never accept it.
 //   - A shard accepts a name only while its copy of the bucket is active, and a bucket is deleted only after every
@@ -28,10 +29,14 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/batch"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -60,7 +65,7 @@ const (
 	maxAttempts = 32
 )
 
-// Object describes a stored object or part.
+// Object describes a stored object or part. Readers share the results of Stat and Visit, and must not modify them.
 type Object = wire.ObjectRecord
 
 // Name identifies an object.
@@ -95,8 +100,11 @@ type Config struct {
 	Key     crypt.Key
 	Files   *gateway.Gateway
 	Cluster gateway.Cluster
-	// Logger may be nil.
-	Logger *slog.Logger
+	// CacheBytes bounds the cache of objects' descriptions. Zero disables it.
+	CacheBytes int64
+	// Metrics and Logger may be nil.
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
 }
 
 // Store is a gateway's access to names.
@@ -106,6 +114,10 @@ type Store struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	readers    goroutine.Pool
+	lookups    prometheus.Counter
+	// cache is nil if it is disabled.
+	cache      *objectCache
 	shardsOnce sync.Once
 	shards     atomic.Pointer[[]*shard]
 	// knownBuckets has the buckets that existed when CheckName last asked.
@@ -117,6 +129,12 @@ func New(config Config) *Store {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{config: config}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
+	})
+	if config.CacheBytes > 0 {
+		s.cache = newObjectCache(config.CacheBytes)
+	}
 	s.goroutines.Go(s.sweepPeriodically)
 	return s
 }
@@ -126,13 +144,20 @@ func (s *Store) Close() {
 	s.cancel()
 	s.shardsOnce.Do(func() { s.shards.Store(&[]*shard{}) })
 	s.goroutines.Wait()
+	s.readers.Close()
+	if s.cache != nil {
+		s.cache.StopAllGoroutines()
+	}
 }
 
 // shard is the connection to one catalog shard's leader.
 type shard struct {
 	index  uint32
 	leader link.Caller
-	reads  chan *pendingRead
+	reads  batch.Batcher[string, readResult]
+	lease  nameLease
+	// hasReads is closed at the first read of an object.
+	hasReads chan struct{}
 	// released has an element when the shard has references to release.
 	released chan struct{}
 }
@@ -158,14 +183,19 @@ func (s *Store) startShards(shardCount uint32) {
 	for index := range shardCount {
 		shards[index] = &shard{
 			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)),
-			reads: make(chan *pendingRead, maxReadBatchSize), released: make(chan struct{}, 1),
+			hasReads: make(chan struct{}), released: make(chan struct{}, 1),
+			reads: batch.Batcher[string, readResult]{
+				Call: func(keys []string) []readResult {
+					s.lookups.Add(float64(len(keys)))
+					return shards[index].readValues(s.ctx, keys)
+				},
+				Go: s.readers.Go, MaxSize: maxReadBatchSize, MaxDelay: maxReadBatchDelay,
+			},
 		}
 	}
 	s.shards.Store(&shards)
 	for _, shard := range shards {
-		for range readBatchConcurrency {
-			s.goroutines.Go(func() { shard.sendReadBatches(s.ctx) })
-		}
+		s.goroutines.Go(func() { s.watchNames(shard) })
 		s.goroutines.Go(func() { s.releaseOnDemand(shard) })
 	}
 }

@@ -27,18 +27,22 @@ type Condition = wire.NameCondition
 
 // Stat returns an object's current description, or ErrNoObject.
 func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
+	if cached := s.getCachedObject(name); cached != nil {
+		return cached, nil
+	}
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	object := &Object{}
-	found, err := s.readRecord(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key), object)
+	object, result := &Object{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key))
+	found, err := result.decodeInto(object)
 	if err == nil && !found {
 		err = s.explainAbsence(ctx, shard, name.Bucket, fmt.Errorf("%w: %v", ErrNoObject, name))
 	}
 	if err != nil {
 		return nil, err
 	}
+	s.cacheObject(shard, name, object, result.cursor)
 	return object, nil
 }
 
