@@ -139,7 +139,7 @@ func newCoordinatorCommand() *cobra.Command {
 	server.addFlags(command)
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics (default: off)")
 	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
-		"most files that are kept in memory for lookups, at 40 to 75 bytes each; the others are read from disk")
+		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
 		"vote without waiting for the other replicas to confirm this disk; can lose acknowledged data if the disk is an old copy")
 	return command

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/ballast"
 	"github.com/selwyn-commons/holdfast/internal/catalog"
@@ -58,6 +59,8 @@ type coordinator struct {
 	bootstrapMutex sync.Mutex
 	// indexBudget is the number of files that the indexes may still add.
 	indexBudget atomic.Int64
+	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
+	fillSemaphore *semaphore.Weighted
 
 	mutex sync.RWMutex
 	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.
@@ -91,7 +94,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c := &coordinator{
 		config: config, pool: link.NewPool(authority.NewClientTLS()), opened: make(chan struct{}),
 		changedPeers: changeset.New[uint64, struct{}](), rosterChanged: make(chan struct{}),
-		leaders: map[uint32]*shardleader.Leader{},
+		leaders: map[uint32]*shardleader.Leader{}, fillSemaphore: semaphore.NewWeighted(1),
 	}
 	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()

@@ -158,7 +158,11 @@ func (c *coordinator) maintainIndex(ctx context.Context, group *consensus.Group)
 	c.setIndex(shard, index)
 	defer index.Close()
 	defer c.setIndex(shard, nil)
+	if c.fillSemaphore.Acquire(ctx, 1) != nil {
+		return
+	}
 	err := index.Fill(ctx)
+	c.fillSemaphore.Release(1)
 	c.config.Logger.Info("indexed files", "shard", shard, "files", index.CountFiles(), "duration", time.Since(start).Round(time.Millisecond))
 	for err == nil && syncutil.Sleep(ctx, syncutil.GetTimeToTick(indexSweepInterval)) {
 		err = index.RemoveDeleted()
