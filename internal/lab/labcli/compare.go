@@ -5,9 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
-	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 )
 
 func newCompareCommand() *cobra.Command {
@@ -18,11 +16,7 @@ func newCompareCommand() *cobra.Command {
 		Short: "Simulate every policy on a churn trace, and Carbonite with other floors and delays",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := options.Validate(); err != nil {
-				return cliutil.WithExitCode(cliutil.ExitUsage, err)
-			}
-			options.Logger = newProgressLogger(command)
-			source, err := trace.Load(traceDirectory, options.Seed)
+			source, err := prepareSimulation(command, &options, traceDirectory)
 			if err != nil {
 				return err
 			}

@@ -3,9 +3,7 @@ package labcli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
-	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 )
 
 func newGroupsCommand() *cobra.Command {
@@ -25,10 +23,7 @@ precision and recall of the zones and networks at the end, over all pairs of mem
 	requireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := options.Validate(); err != nil {
-			return cliutil.WithExitCode(cliutil.ExitUsage, err)
-		}
-		source, err := trace.Load(traceDirectory, options.Seed)
+		source, err := prepareSimulation(command, &options, traceDirectory)
 		if err != nil {
 			return err
 		}

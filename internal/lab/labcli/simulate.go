@@ -9,7 +9,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
 func newSimulateCommand() *cobra.Command {
@@ -40,14 +39,10 @@ arguments give equal results. Policies other than holdfast run without the copy 
 		if peerCount < 0 || peerCount > maxPeerCount {
 			return cliutil.UsageErrorf("peers is %d; expected 0 to %d", peerCount, maxPeerCount)
 		}
-		if options.Settings.Name != policy.NameHoldfast && !flags.Changed("spare") {
-			options.Settings.Spare = simulate.UnlimitedSpare
+		if !flags.Changed("spare") {
+			options.SelectPolicy(options.Settings.Name)
 		}
-		if err := options.Validate(); err != nil {
-			return cliutil.WithExitCode(cliutil.ExitUsage, err)
-		}
-		options.Logger = newProgressLogger(command)
-		source, err := trace.Load(traceDirectory, options.Seed)
+		source, err := prepareSimulation(command, &options, traceDirectory)
 		if err != nil {
 			return err
 		}
@@ -64,6 +59,15 @@ arguments give equal results. Policies other than holdfast run without the copy 
 		return printReport(command, report)
 	}
 	return command
+}
+
+// prepareSimulation validates options, sets their logger, and loads the trace.
+func prepareSimulation(command *cobra.Command, options *simulate.Options, traceDirectory string) (*trace.Trace, error) {
+	if err := options.Validate(); err != nil {
+		return nil, cliutil.WithExitCode(cliutil.ExitUsage, err)
+	}
+	options.Logger = newProgressLogger(command)
+	return trace.Load(traceDirectory, options.Seed)
 }
 
 func addSimulateFlags(flags *pflag.FlagSet, options *simulate.Options) {

@@ -111,8 +111,8 @@ func (t *contingencyTable) computeAgreement() Agreement {
 		largestCount = max(largestCount, assignedCounts[cell[1]])
 	}
 	return Agreement{
-		Precision: 1 - divide(float64(assignedPairs-correctPairs), float64(assignedPairs)),
-		Recall:    1 - divide(float64(truePairs-correctPairs), float64(truePairs)),
-		Count:     len(assignedCounts), LargestShare: divide(float64(largestCount), float64(len(*t))),
+		Precision: 1 - divideOrZero(float64(assignedPairs-correctPairs), float64(assignedPairs)),
+		Recall:    1 - divideOrZero(float64(truePairs-correctPairs), float64(truePairs)),
+		Count:     len(assignedCounts), LargestShare: divideOrZero(float64(largestCount), float64(len(*t))),
 	}
 }

@@ -71,8 +71,8 @@ func (s *simulation) sumTotals() (sum totals, volumeCount int) {
 // measureSince returns the unreachable share of file-time, and the repair as a share of the stored bytes.
 func (s *simulation) measureSince(previous *totals) (unavailablePPM, repairPercent float64) {
 	sum, volumeCount := s.sumTotals()
-	unavailablePPM = 1e6 * divide(sum.unavailableSeconds-previous.unavailableSeconds, sum.storedSeconds-previous.storedSeconds)
-	repairPercent = 100 * divide(sum.repairBytes-previous.repairBytes, float64(volumeCount)*float64(s.options.VolumeBytes))
+	unavailablePPM = 1e6 * divideOrZero(sum.unavailableSeconds-previous.unavailableSeconds, sum.storedSeconds-previous.storedSeconds)
+	repairPercent = 100 * divideOrZero(sum.repairBytes-previous.repairBytes, float64(volumeCount)*float64(s.options.VolumeBytes))
 	*previous = sum
 	return unavailablePPM, repairPercent
 }
@@ -108,7 +108,7 @@ func (s *simulation) recordHour() {
 			}
 		}
 	}
-	hour.StableStorageShare = divide(stableBytes, countedBytes)
+	hour.StableStorageShare = divideOrZero(stableBytes, countedBytes)
 	_, volumeCount := s.sumTotals()
 	belowFloorCount := 0
 	for _, current := range s.shards {
@@ -119,7 +119,7 @@ func (s *simulation) recordHour() {
 		}
 		s.recorder.countedCopies -= len(current.transfers)
 	}
-	hour.BelowFloorPercent = 100 * divide(float64(belowFloorCount), float64(volumeCount))
+	hour.BelowFloorPercent = 100 * divideOrZero(float64(belowFloorCount), float64(volumeCount))
 	s.recorder.countedCopies += int(math.Round(countedBytes / float64(s.options.VolumeBytes)))
 	s.recorder.countedVolumes += volumeCount
 	s.recorder.hours = append(s.recorder.hours, hour)
@@ -145,19 +145,19 @@ func (s *simulation) buildReport() *Report {
 	report := &Report{
 		Policy: s.options.Settings.Name, Members: s.memberCount, Days: (s.end - s.start).Hours() / 24,
 		Shards: len(s.shards), Volumes: volumeCount, StoredBytes: int64(volumeCount) * s.options.VolumeBytes,
-		UnavailablePPM:        1e6 * divide(sum.unavailableSeconds, sum.storedSeconds),
-		RepairPercentPerDay:   100 * divide(sum.repairBytes/volumeBytes, sum.storedSeconds/day.Seconds()),
+		UnavailablePPM:        1e6 * divideOrZero(sum.unavailableSeconds, sum.storedSeconds),
+		RepairPercentPerDay:   100 * divideOrZero(sum.repairBytes/volumeBytes, sum.storedSeconds/day.Seconds()),
 		RepairBytes:           int64(sum.repairBytes),
 		WrittenBytes:          int64(sum.repairBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
 		StartedRepairs:        sum.startedRepairs,
 		CompletedRepairs:      sum.completedRepairs,
-		MeanCountedCopies:     divide(float64(r.countedCopies), float64(r.countedVolumes)),
-		UploadsRefusedPercent: 100 * divide(float64(sum.refusedVolumes), float64(sum.refusedVolumes+volumeCount)),
-		StablePeerReadShare:   divide(r.stableReadRate, r.readRate),
-		ExcessReadShare:       divide(r.excessReadRate, r.readRate),
+		MeanCountedCopies:     divideOrZero(float64(r.countedCopies), float64(r.countedVolumes)),
+		UploadsRefusedPercent: 100 * divideOrZero(float64(sum.refusedVolumes), float64(sum.refusedVolumes+volumeCount)),
+		StablePeerReadShare:   divideOrZero(r.stableReadRate, r.readRate),
+		ExcessReadShare:       divideOrZero(r.excessReadRate, r.readRate),
 		Outages:               r.outages, Hours: r.hours,
 	}
-	report.CopiesWrittenPerFile = divide(float64(report.WrittenBytes), float64(report.StoredBytes))
+	report.CopiesWrittenPerFile = divideOrZero(float64(report.WrittenBytes), float64(report.StoredBytes))
 	filesPerVolume := max(s.options.VolumeBytes/meanFileBytes, 1)
 	for _, current := range s.shards {
 		report.MaxCountedCopies = max(report.MaxCountedCopies, current.maxCountedCopies)
@@ -191,12 +191,12 @@ func (r *Report) summarizeHours(hours []HourReport) {
 	r.EveningHour = slices.Index(departureCounts[:], slices.Max(departureCounts[:]))
 	for offset := range eveningHourCount {
 		hour := (r.EveningHour + offset) % 24
-		r.EveningRepairPercent += divide(repairPercents[hour], sampleCounts[hour])
+		r.EveningRepairPercent += divideOrZero(repairPercents[hour], sampleCounts[hour])
 	}
 }
 
-// divide returns 0 if the denominator is 0.
-func divide(numerator, denominator float64) float64 {
+// divideOrZero returns 0 if the denominator is 0.
+func divideOrZero(numerator, denominator float64) float64 {
 	if denominator == 0 {
 		return 0
 	}

@@ -68,5 +68,5 @@ func computeRoofline(uplinks []float64, volumes [][]holderShare) float64 {
 	for index, load := range loads {
 		maxUtilization = max(maxUtilization, load/uplinks[index])
 	}
-	return divide(float64(len(volumes)), maxUtilization)
+	return divideOrZero(float64(len(volumes)), maxUtilization)
 }
