@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -41,7 +41,7 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 		// One random number supplies the first holder and every jitter.
 		factor := 1 + costJitter*float64(uint8(random>>(step*5%41)))/256
 		if f.file.stableHolders&(1<<index) != 0 {
-			factor *= policy.StableReadCost
+			factor *= wire.StableReadCost
 		}
 		if (ok && best.tier == tierHealthy && bestCost <= baseCostSeconds*factor) || !f.mayAskHolder(now, index) {
 			continue

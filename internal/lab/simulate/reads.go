@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
 		cost := (readLatencySeconds + stripeBytes/idleRate) * (1 + readCostJitter*s.random.Float64())
 		if p.isSpared {
-			cost *= policy.StableReadCost
+			cost *= wire.StableReadCost
 		}
 		if cost < bestCost {
 			best, bestCost = p, cost
