@@ -35,6 +35,22 @@ All three needed a target of 3 or 4, and the first two a departure timeout of se
   The pack format documents that a peer rewrites a damaged index from memory, which explains it. The rule now excuses a
   copy that returns to the disk on which it rotted, and so would miss a needless repair onto that same disk.
 
+## Review of checks that changed after a failure
+
+A reader who had written none of them planted a bug, or scripted a history, that the earlier check would have caught.
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| The hub's test heartbeat went from 200 to 500 ms. | Weaker. `TestGatewayFaultIsNoDeparture` watched for 200 polls of 2 ms, which fell from two intervals to under one. A gateway that settles after 1.5 intervals failed at 200 ms and passed at 500 ms. The other tests' limits are in intervals. | It watches for five intervals too. |
+| With a lease, `TestReadAfterUploadIgnoresOlderLookup` expects the earlier read to succeed. | That result is linearizable, but the two reads no longer share a lookup. Accepting an older "not found" only under a lease passed. | A third case fails the batch, and has the original expectations. |
+| A partition has two sides. | Too wide. Any server beside a peer excused all peers from `floor`, `copy-limit` and `no-deletion`, although a minority commits nothing. | The side needs a gateway and a quorum. Three seeds with only such partitions, two of them with a minority, had no violation. |
+| An upload over 0.5 s may add holders. | Sound: a gateway replaces a silent holder after 0.6 s. But the copies had the recovery time to appear even without a fault. | 5 s without a fault. |
+| A rotten copy may reappear. | Sound, but it held for every later copy on that peer, even on a new disk, and was not counted. | Only the next copy, on the same disk, and counted. |
+| `TestShortRun` went from seed 5 to 6. | Weaker: no peer expires in seed 6. Seed 5 passed once with the same options, but an unrecorded stall of the disk can expire its peers. | Unchanged. `make check` has three configurations with expiry. |
+
+The first planted bug for listings dropped a shard's error, and was not caught in 24 partitions. It never ran: a listing waits 10 s for
+a shard, and partitions last at most 8 s. The planted bug now gives up after 0.3 s as well.
+
 ## Throughput
 
 With one pool of readers, reads of absent files blocked every reader while the catalog was down: ten seeds gave 579,000
