@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"hash/crc32"
 	"io"
 	"sync"
@@ -87,20 +86,32 @@ func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) e
 		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, maxFileBytes)
 	}
 	digest := sha256.New()
-	var spoolBuffer []byte
+	// A body in memory is hashed by this goroutine, and a spooled one by hasher.
+	var hasher *backgroundHasher
+	defer func() {
+		if hasher != nil {
+			hasher.finishHashing()
+		}
+		digest.Sum(u.SHA256[:0])
+	}()
 	for {
-		if u.spooled == nil && len(u.data) == cap(u.data) && !u.growBuffer(sizeHint) {
+		if hasher == nil && len(u.data) == cap(u.data) && !u.growBuffer(sizeHint) {
 			if err := u.moveToSpool(sizeHint); err != nil {
 				return err
 			}
-			spoolBuffer = make([]byte, spoolCopyBytes)
+			hasher = startHasher(digest)
 		}
-		buffer := spoolBuffer
-		if u.spooled == nil {
-			buffer = u.data[len(u.data):cap(u.data)]
+		buffer := u.data[len(u.data):cap(u.data)]
+		if hasher != nil {
+			buffer = hasher.takeBuffer()
 		}
 		count, readErr := body.Read(buffer)
-		if err := u.acceptBytes(digest, buffer[:count]); err != nil {
+		if hasher != nil {
+			hasher.hashBuffer(buffer[:count])
+		} else {
+			digest.Write(buffer[:count])
+		}
+		if err := u.acceptBytes(buffer[:count]); err != nil {
 			return err
 		}
 		isComplete := readErr == io.EOF //nolint:errorlint // Readers return io.EOF itself; a wrapped one is a failure.
@@ -108,7 +119,6 @@ func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) e
 		case sizeHint >= 0 && (u.Size > sizeHint || (isComplete && u.Size < sizeHint)):
 			return fmt.Errorf("%w: received %d bytes; expected %d", ErrIncompleteBody, u.Size, sizeHint)
 		case isComplete:
-			digest.Sum(u.SHA256[:0])
 			return nil
 		case readErr != nil || ctx.Err() != nil:
 			return fmt.Errorf("%w: after %d bytes: %w", ErrIncompleteBody, u.Size, errors.Join(readErr, ctx.Err()))
@@ -141,11 +151,10 @@ func (u *Upload) moveToSpool(sizeHint int64) (err error) {
 	return u.spooled.appendBytes(u.data)
 }
 
-func (u *Upload) acceptBytes(digest hash.Hash, data []byte) error {
+func (u *Upload) acceptBytes(data []byte) error {
 	if u.Size += int64(len(data)); u.Size > u.gateway.maxFileBytes {
 		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
 	}
-	digest.Write(data)
 	u.updateChecksums(u.Size-int64(len(data)), data)
 	if u.spooled != nil {
 		return u.spooled.appendBytes(data)

@@ -64,7 +64,8 @@ func newWriteQueue(shard *shard) *writeQueue {
 	return &writeQueue{shard: shard, changed: make(chan struct{}, 1)}
 }
 
-// ChangeName commits a change of a name in one of the shards, in a batch with the uploads in progress.
+// ChangeName commits a change of a name in one of the shards, in a batch with the uploads in progress. It returns no
+// result and changes nothing if the object may be cached, which needs wire.ApplyName.
 func (g *Gateway) ChangeName(ctx context.Context, shardIndex uint32, change *wire.ChangeName, timeout time.Duration) (*wire.NameResult, error) {
 	shards, err := g.listShards(ctx)
 	if err != nil {

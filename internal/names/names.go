@@ -227,6 +227,16 @@ func (s *shard) applyCommand(ctx context.Context, command *wire.NameCommand) (*w
 	return callShard(ctx, s, wire.ApplyName, &wire.ApplyNameRequest{Shard: s.index, Command: command})
 }
 
+// submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
+func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	if change.Kind == wire.ChangeName_KIND_PUT {
+		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
+			return result, err
+		}
+	}
+	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
+}
+
 // changeName commits a change in its name's shard, and converts a rejection to an error.
 func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
 	name := Name{change.Bucket, change.Key}
@@ -235,7 +245,7 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	}
 	for attempt := range uint32(maxAttempts) {
 		change.Attempt = attempt
-		result, err := shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
+		result, err := s.submitChange(ctx, shard, change)
 		if err != nil {
 			return nil, err
 		}

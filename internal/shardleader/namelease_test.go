@@ -99,6 +99,16 @@ func (c *nameCluster) changeObject(key, entityTag string) error {
 	if entityTag != "" {
 		change.Kind, change.Object = wire.ChangeName_KIND_PUT, &wire.ObjectRecord{Reference: change.OperationId, EntityTag: entityTag}
 	}
+	if entityTag != "" { // As a gateway does, try a batch first.
+		write := &wire.ShardWrite{Write: &wire.ShardWrite_ChangeName{ChangeName: change}}
+		response, err := c.leader.Load().WriteBatch(c.t.Context(), &wire.WriteBatchRequest{Writes: []*wire.ShardWrite{write}})
+		if err != nil {
+			return err
+		}
+		if result := response.Results[0]; result.ChangeName != nil || result.Status != nil {
+			return result.Status.DecodeError()
+		}
+	}
 	_, err := c.leader.Load().ApplyName(c.t.Context(), &wire.ApplyNameRequest{Command: &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}}})
 	return err
 }

@@ -18,7 +18,7 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
-	if change := request.Command.GetChangeName(); change.GetKind() == wire.ChangeName_KIND_PUT || change.GetKind() == wire.ChangeName_KIND_DELETE {
+	if isObjectChange(request.Command.GetChangeName()) {
 		return l.changeObject(ctx, request.Command)
 	}
 	return l.proposeName(ctx, request.Command)
@@ -29,28 +29,44 @@ func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*w
 	return result.Name, err
 }
 
+func isObjectChange(change *wire.ChangeName) bool {
+	return change.GetKind() == wire.ChangeName_KIND_PUT || change.GetKind() == wire.ChangeName_KIND_DELETE
+}
+
+// beginObjectChange keeps an object from being cached until finish is called, which is also required after an error.
+func (l *Leader) beginObjectChange(change *wire.ChangeName) (needsRevocation bool, finish func(), err error) {
+	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+	isConcurrent, finish := l.names.beginChange(string(key))
+	var current *wire.GetNamesResponse
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		current, err = catalog.GetNames(reader, [][]byte{key})
+		return err
+	})
+	// A concurrent change that found the key absent may replace this command's object without a revocation of its own.
+	return err == nil && (isConcurrent || len(current.Values[0]) > 0), finish, err
+}
+
 // changeObject revokes the object that a command may replace, and then commits the command.
 func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
 	change := command.GetChangeName()
-	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
-	isConcurrent, finish := l.names.beginChange(string(key))
+	needsRevocation, finish, err := l.beginObjectChange(change)
 	defer finish()
-	var current *wire.GetNamesResponse
-	if err := l.Group.View(func(reader pebble.Reader) (err error) {
-		current, err = catalog.GetNames(reader, [][]byte{key})
-		return err
-	}); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	// A concurrent change that found the key absent may replace this command's object without a revocation of its own.
-	if isConcurrent || len(current.Values[0]) > 0 {
+	if needsRevocation {
 		if err := l.names.revokeName(ctx, &wire.RevokedName{Bucket: change.Bucket, Key: change.Key}); err != nil {
 			return nil, err
 		}
 	}
-	// The key must stay uncacheable until the outcome is known, so only the term's end stops the wait.
+	result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
+	return result.Name, err
+}
+
+// proposeInTerm waits until the outcome is known or the term ends, because a changed object must stay uncacheable for that long.
+func (l *Leader) proposeInTerm(command *catalogpb.ShardCommand) (catalog.Result, error) {
 	term := l.waitForTerm()
-	result, err := l.proposeName(term, command)
+	result, err := Propose(term, l.Group, command)
 	if err != nil && term.Err() != nil {
 		err = newTermEndedError()
 	}

@@ -18,7 +18,7 @@ type preparedWrite struct {
 }
 
 // WriteBatch executes independent writes with at most one Raft entry. A write's failure affects no other.
-func (l *Leader) WriteBatch(ctx context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+func (l *Leader) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
 	if len(request.Writes) > wire.MaxBatchItems {
 		return nil, link.Errorf(link.CodeInvalid, "batch has %d writes; the limit is %d", len(request.Writes), wire.MaxBatchItems)
 	}
@@ -35,7 +35,7 @@ func (l *Leader) WriteBatch(ctx context.Context, request *wire.WriteBatchRequest
 	var outcome catalog.Result
 	var proposalErr error
 	if len(batch.Commands) > 0 {
-		outcome, proposalErr = Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+		outcome, proposalErr = l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
 	}
 	for index, write := range writes {
 		if results[index] != nil {
@@ -74,15 +74,28 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		}
 		return l.prepareCommit(write.CommitUpload)
 	case *wire.ShardWrite_ChangeName:
-		name := &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: write.ChangeName}}
-		return preparedWrite{
-			command: &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: name}},
-			finish: func(result catalog.Result) (*wire.ShardWriteResult, error) {
-				return &wire.ShardWriteResult{ChangeName: result.Name}, result.Err
-			},
-		}, nil
+		return l.prepareNameChange(write.ChangeName)
 	}
 	return preparedWrite{}, link.Errorf(link.CodeInvalid, "write has an unknown type; upgrade this coordinator")
+}
+
+// prepareNameChange leaves a change that must wait for gateways to ApplyName, so that it delays no other write.
+func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, error) {
+	needsRevocation, finish := false, func() {}
+	var err error
+	if isObjectChange(change) {
+		needsRevocation, finish, err = l.beginObjectChange(change)
+	}
+	if err != nil || needsRevocation {
+		finish()
+		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, err
+	}
+	name := &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}}
+	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: name}}
+	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
+		finish()
+		return &wire.ShardWriteResult{ChangeName: result.Name}, result.Err
+	}}, nil
 }
 
 // executeWrite commits a write with a Raft entry of its own.

@@ -392,9 +392,10 @@ type ShardWriteResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *ItemStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// Absent after a success if the volume needs more holders, which takes further Raft entries. BeginUpload adds them.
-	BeginUpload   *BeginUploadResponse  `protobuf:"bytes,2,opt,name=begin_upload,json=beginUpload,proto3" json:"begin_upload,omitempty"`
-	CommitUpload  *CommitUploadResponse `protobuf:"bytes,3,opt,name=commit_upload,json=commitUpload,proto3" json:"commit_upload,omitempty"`
-	ChangeName    *NameResult           `protobuf:"bytes,4,opt,name=change_name,json=changeName,proto3" json:"change_name,omitempty"`
+	BeginUpload  *BeginUploadResponse  `protobuf:"bytes,2,opt,name=begin_upload,json=beginUpload,proto3" json:"begin_upload,omitempty"`
+	CommitUpload *CommitUploadResponse `protobuf:"bytes,3,opt,name=commit_upload,json=commitUpload,proto3" json:"commit_upload,omitempty"`
+	// Absent after a success if gateways must first drop the object from their caches. ApplyName then makes the change.
+	ChangeName    *NameResult `protobuf:"bytes,4,opt,name=change_name,json=changeName,proto3" json:"change_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

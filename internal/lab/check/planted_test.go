@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 		{"internal/catalog/names.go", "case t.read(outcomeKey, result) &&", "case false &&"},
 	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, 5, "kill:all-coordinators", []SourceEdit{
-		{"internal/names/names.go", "{ChangeName: change}})", "{ChangeName: change}})\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/names/names.go", "s.submitChange(ctx, shard, change)", "s.submitChange(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, "partition:leader", []SourceEdit{
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
