@@ -173,6 +173,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "with three or more gateways, cache each file on one, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
+	flags.DurationVar(&config.PeerSendDelay, "peer-send-delay", 0, "for tests: delay of everything that the gateway sends to peers")
+	cobra.CheckErr(flags.MarkHidden("peer-send-delay"))
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	return command
 }

@@ -66,7 +66,9 @@ type Config struct {
 	PartitionCache bool
 	MaxFileBytes   int64
 	PublicRead     bool
-	Logger         *slog.Logger
+	// PeerSendDelay is hub.Config.PeerSendDelay.
+	PeerSendDelay time.Duration
+	Logger        *slog.Logger
 }
 
 // daemon holds the components of a running gateway.
@@ -115,6 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	d := &daemon{config: config, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1)}
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
+		PeerSendDelay: config.PeerSendDelay,
 	})
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,

@@ -44,6 +44,7 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		MaxMessageSize:        maxAnonymousMessageSize,
 		MaxConcurrentRequests: maxPeerRequests,
 		MaxRequestBytes:       maxPeerRequestSize,
+		SendDelay:             h.config.PeerSendDelay,
 		OnOpen: func(conn *link.Conn) {
 			h.pendingCount.Add(1)
 			h.waitGroup.Go(func() { handler.waitForHello(conn) })

@@ -32,6 +32,8 @@ type Config struct {
 	AdvertiseAddress string
 	// ServerMux, which may be nil, receives the servers' requests that the hub does not serve.
 	ServerMux *link.Mux
+	// PeerSendDelay is link.Options.SendDelay for the links of peers.
+	PeerSendDelay time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -45,6 +45,9 @@ func (c *Cluster) defineNodes() error {
 		if c.options.GatewayCacheBytes != 0 {
 			flags = append(flags, fmt.Sprintf("--cache-bytes=%d", max(c.options.GatewayCacheBytes, 0)))
 		}
+		if c.options.PeerDelay > 0 {
+			flags = append(flags, "--peer-send-delay="+c.options.PeerDelay.String())
+		}
 		if c.options.PublicRead {
 			flags = append(flags, "--public-read")
 		}
@@ -97,7 +100,7 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		fmt.Sprintf("--quota=%dB", spec.QuotaBytes),
 		fmt.Sprintf("--uplink=%dB/s", spec.UplinkBytesPerSecond),
 	}
-	if c.options.PeerDelay > 0 {
+	if c.options.PeerDelay > 0 && c.layout.GatewayCount == 0 {
 		flags = append(flags, "--send-delay="+c.options.PeerDelay.String())
 	}
 	return flags

@@ -45,7 +45,8 @@ type Options struct {
 	GatewayCacheBytes int64
 	// PublicRead allows file reads without a token. It is not stored.
 	PublicRead bool
-	// PeerDelay delays everything that peers send. It is not stored.
+	// PeerDelay is added to each round trip between a gateway and a peer. It is not stored. Gateways apply it, because
+	// it would wake an idle peer twice for each request. The peers of StartPeers apply it themselves.
 	PeerDelay time.Duration
 	// EditNode, if set, may change each node's Command and DataDirectory before any node starts.
 	EditNode func(*Node)
