@@ -9,8 +9,8 @@ import (
 // ReadCached is Read for a range of an intact copy that is in the page cache. It never waits for the disk, or for a lock
 // that is held during I/O. In any other case it reports false, and Read gives the result or the error.
 //
-// It compares no checksum. The bytes were checked on their way into the cache, by Append or by Read, and the gateway
-// authenticates every chunk and reports a damaged copy.
+// It compares no checksum. Append and Read check the bytes that they bring into the cache, the scrubber checks all, and
+// the gateway authenticates every chunk and reports a damaged copy.
 func (s *Store) ReadCached(request *wire.ReadRequest) (data []byte, ok bool) {
 	if len(request.FileId) != len(crypt.FileID{}) || request.Offset < 0 || request.Length < 0 || request.Length > wire.PartSize {
 		return nil, false
