@@ -1,9 +1,6 @@
 package s3api
 
 import (
-	"encoding/hex"
-	"fmt"
-	"hash"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,10 +22,9 @@ func PresignRead(endpoint *url.URL, name names.Name, credential *auth.Credential
 		"X-Amz-Expires": {strconv.Itoa(int(lifetime.Seconds()))}, "X-Amz-SignedHeaders": {s.signedHeaders},
 	}
 	path := escapeURI("/"+name.Bucket+"/"+name.Key, true)
-	canonicalRequest := s.buildCanonicalRequest(&http.Request{Method: http.MethodGet, Host: host}, path, query)
-	state := deriveSigningKey(credential.SecretKey, s.scope).states.Get().(hash.Hash)
-	fmt.Fprintf(state, "%s\n%s\n%s\n%s", signingAlgorithm, timestamp, s.scope, hashToHex(canonicalRequest))
-	query.Set("X-Amz-Signature", hex.EncodeToString(state.Sum(nil)))
+	s.key = deriveSigningKey(credential.SecretKey, s.scope)
+	value := s.computeValue(signingAlgorithm, s.hashCanonicalRequest(&http.Request{Method: http.MethodGet, Host: host}, path, query))
+	query.Set("X-Amz-Signature", string(value[:]))
 	// A browser would remove the dot segments of a key such as "a/../b", unless its slashes are escaped.
 	if strings.Contains(path+"/", "/./") || strings.Contains(path+"/", "/../") {
 		path = "/" + name.Bucket + "/" + escapeURI(name.Key, false)

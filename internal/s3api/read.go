@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -177,7 +178,7 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 	}
 	values := []string{
 		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),
-		strconv.FormatInt(selected.length, 10), fmt.Sprintf("%x", object.Sha256),
+		strconv.FormatInt(selected.length, 10), hex.EncodeToString(object.Sha256),
 	}
 	header["Etag"], header["Last-Modified"], header["Content-Length"] = values[0:1:1], values[1:2:2], values[2:3:3]
 	header["X-Holdfast-Sha256"], header["Accept-Ranges"], header["X-Content-Type-Options"] = values[3:4:4], bytesValue, noSniffValue

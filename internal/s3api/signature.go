@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	signingAlgorithm = "AWS4-HMAC-SHA256"
-	timestampLayout  = "20060102T150405Z"
-	unsignedPayload  = "UNSIGNED-PAYLOAD"
-	emptySHA256      = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	signingAlgorithm     = "AWS4-HMAC-SHA256"
+	timestampLayout      = "20060102T150405Z"
+	unreservedCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~"
+	unsignedPayload      = "UNSIGNED-PAYLOAD"
+	emptySHA256          = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
 	maxClockSkew         = 15 * time.Minute
 	maxPresignedLifetime = 7 * 24 * time.Hour
@@ -44,8 +45,14 @@ type signature struct {
 	key        *signingKey
 }
 
-// signingKey pools the HMAC states of one derived key.
+// signingKey pools the signingStates of one derived key.
 type signingKey struct{ states sync.Pool }
+
+type signingState struct {
+	mac hash.Hash
+	// buffer is here because a slice that is passed to an interface's method cannot be on the stack.
+	buffer []byte
+}
 
 func deriveSigningKey(secretKey, scope string) *signingKey {
 	key := []byte("AWS4" + secretKey)
@@ -54,22 +61,29 @@ func deriveSigningKey(secretKey, scope string) *signingKey {
 		state.Write([]byte(field))
 		key = state.Sum(nil)
 	}
-	return &signingKey{sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+	return &signingKey{sync.Pool{New: func() any { return &signingState{mac: hmac.New(sha256.New, key)} }}}
 }
 
-// matches reports whether value signs the algorithm, the request's time and scope, and lines.
+// matches reports whether value is the result of computeValue.
 func (s *signature) matches(value, algorithm string, lines ...string) bool {
-	buffer := append(make([]byte, 0, 384), algorithm...)
+	expected := s.computeValue(algorithm, lines...)
+	return hmac.Equal(expected[:], []byte(value))
+}
+
+// computeValue signs the algorithm, the request's time and scope, and lines. The result is hexadecimal.
+func (s *signature) computeValue(algorithm string, lines ...string) (value [2 * sha256.Size]byte) {
+	state := s.key.states.Get().(*signingState)
+	defer s.key.states.Put(state)
+	buffer := append(state.buffer[:0], algorithm...)
 	buffer = append(append(append(append(buffer, '\n'), s.timestamp...), '\n'), s.scope...)
 	for _, line := range lines {
 		buffer = append(append(buffer, '\n'), line...)
 	}
-	state := s.key.states.Get().(hash.Hash)
-	state.Write(buffer)
-	digest := state.Sum(buffer[:0])
-	state.Reset()
-	s.key.states.Put(state)
-	return hmac.Equal(hex.AppendEncode(digest[len(digest):], digest), []byte(value))
+	state.mac.Reset()
+	state.mac.Write(buffer)
+	state.buffer = buffer
+	hex.Encode(value[:], state.mac.Sum(buffer[:0]))
+	return value
 }
 
 func hashToHex(data []byte) string {
@@ -104,7 +118,7 @@ func (v *verifier) verifyRequest(request *http.Request, query url.Values, now ti
 	}
 	s.key = cached.(*signingKey)
 	matchesPath := func(path string) bool {
-		return s.matches(s.value, signingAlgorithm, hashToHex(s.buildCanonicalRequest(request, path, query)))
+		return s.matches(s.value, signingAlgorithm, s.hashCanonicalRequest(request, path, query))
 	}
 	// Some clients sign the path as they sent it, which may escape more or fewer characters than the canonical form.
 	if !matchesPath(escapeURI(request.URL.Path, true)) && !matchesPath(request.URL.EscapedPath()) {
@@ -197,7 +211,7 @@ func (s *signature) checkTime(query url.Values, now time.Time) error {
 
 // checkSignedHeaders requires that the signature covers every header that can change the operation.
 func (s *signature) checkSignedHeaders(header http.Header) error {
-	signed := strings.Split(s.signedHeaders, ";")
+	signed := slices.AppendSeq(make([]string, 0, 16), strings.SplitSeq(s.signedHeaders, ";"))
 	// Repeating a long header's name would make the canonical request far larger than the request.
 	for index := range signed[1:] {
 		if signed[index] >= signed[index+1] || signed[index+1] != strings.ToLower(signed[index+1]) {
@@ -217,7 +231,7 @@ func (s *signature) checkSignedHeaders(header http.Header) error {
 	return nil
 }
 
-func (s *signature) buildCanonicalRequest(request *http.Request, path string, query url.Values) []byte {
+func (s *signature) hashCanonicalRequest(request *http.Request, path string, query url.Values) string {
 	buffer := make([]byte, 0, 512)
 	buffer = append(append(append(append(buffer, request.Method...), '\n'), path...), '\n')
 	var pairs [][2]string
@@ -239,7 +253,7 @@ func (s *signature) buildCanonicalRequest(request *http.Request, path string, qu
 	for name := range strings.SplitSeq(s.signedHeaders, ";") {
 		buffer = append(append(append(append(buffer, name...), ':'), getCanonicalHeader(request, name)...), '\n')
 	}
-	return append(append(append(append(buffer, '\n'), s.signedHeaders...), '\n'), s.payloadHash...)
+	return hashToHex(append(append(append(append(buffer, '\n'), s.signedHeaders...), '\n'), s.payloadHash...))
 }
 
 // getCanonicalHeader also restores the headers that net/http removes from a request.
@@ -261,6 +275,9 @@ func getCanonicalHeader(request *http.Request, name string) string {
 
 // escapeURI escapes every byte but the unreserved characters of RFC 3986 and, if keepSlashes is set, slashes.
 func escapeURI(text string, keepSlashes bool) string {
+	if keepSlashes && strings.Trim(text, unreservedCharacters+"/") == "" {
+		return text
+	}
 	escaped := strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
 	if keepSlashes {
 		return strings.ReplaceAll(escaped, "%2F", "/")

@@ -166,3 +166,16 @@ func FuzzChunkedReader(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkVerifyRequest(b *testing.B) {
+	request := newTestRequest(b, "/archive/1998/harbour.jpg", nil)
+	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	if err := v4.NewSigner().SignHTTP(b.Context(), testCredential, request, unsignedPayload, "s3", "any", testTime); err != nil {
+		b.Fatal(err)
+	}
+	for b.ReportAllocs(); b.Loop(); {
+		if verified, err := testVerifier.verifyRequest(request, nil, testTime); verified == nil {
+			b.Fatal(err)
+		}
+	}
+}
