@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/selwyn-commons/holdfast/internal/asynchash"
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 )
 
@@ -86,32 +87,25 @@ func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) e
 		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, maxFileBytes)
 	}
 	digest := sha256.New()
-	// A body in memory is hashed by this goroutine, and a spooled one by hasher.
-	var hasher *backgroundHasher
-	defer func() {
-		if hasher != nil {
-			hasher.finishHashing()
-		}
-		digest.Sum(u.SHA256[:0])
-	}()
+	defer digest.Sum(u.SHA256[:0])
+	hashInput := io.Writer(digest)
+	var spoolBuffer []byte
 	for {
-		if hasher == nil && len(u.data) == cap(u.data) && !u.growBuffer(sizeHint) {
+		if u.spooled == nil && len(u.data) == cap(u.data) && !u.growBuffer(sizeHint) {
 			if err := u.moveToSpool(sizeHint); err != nil {
 				return err
 			}
-			hasher = startHasher(digest)
+			// Hashing takes about as long as receiving and spooling, so it gets its own core.
+			background := asynchash.NewWriter(digest)
+			defer background.Flush()
+			hashInput, spoolBuffer = background, make([]byte, spoolCopyBytes)
 		}
-		buffer := u.data[len(u.data):cap(u.data)]
-		if hasher != nil {
-			buffer = hasher.takeBuffer()
+		buffer := spoolBuffer
+		if u.spooled == nil {
+			buffer = u.data[len(u.data):cap(u.data)]
 		}
 		count, readErr := body.Read(buffer)
-		if hasher != nil {
-			hasher.hashBuffer(buffer[:count])
-		} else {
-			digest.Write(buffer[:count])
-		}
-		if err := u.acceptBytes(buffer[:count]); err != nil {
+		if err := u.acceptBytes(hashInput, buffer[:count]); err != nil {
 			return err
 		}
 		isComplete := readErr == io.EOF //nolint:errorlint // Readers return io.EOF itself; a wrapped one is a failure.
@@ -151,10 +145,11 @@ func (u *Upload) moveToSpool(sizeHint int64) (err error) {
 	return u.spooled.appendBytes(u.data)
 }
 
-func (u *Upload) acceptBytes(data []byte) error {
+func (u *Upload) acceptBytes(hashInput io.Writer, data []byte) error {
 	if u.Size += int64(len(data)); u.Size > u.gateway.maxFileBytes {
 		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
 	}
+	_, _ = hashInput.Write(data) // It never fails.
 	u.updateChecksums(u.Size-int64(len(data)), data)
 	if u.spooled != nil {
 		return u.spooled.appendBytes(data)

@@ -97,7 +97,8 @@ func (n Name) Validate() error {
 
 // Config configures a Store.
 type Config struct {
-	Key     crypt.Key
+	Key crypt.Key
+	// Files may be nil in a store that neither reads nor uploads content.
 	Files   *gateway.Gateway
 	Cluster gateway.Cluster
 	// CacheBytes bounds the cache of objects' descriptions. Zero disables it.
@@ -229,7 +230,7 @@ func (s *shard) applyCommand(ctx context.Context, command *wire.NameCommand) (*w
 
 // submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
 func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
-	if change.Kind == wire.ChangeName_KIND_PUT {
+	if change.Kind == wire.ChangeName_KIND_PUT && s.config.Files != nil {
 		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
 			return result, err
 		}

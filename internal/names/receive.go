@@ -5,17 +5,10 @@ import (
 	"crypto/md5" //nolint:gosec // S3 defines ETags with it.
 	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
 
+	"github.com/selwyn-commons/holdfast/internal/asynchash"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-)
-
-// A body above digestBlockBytes has its MD5 computed on another goroutine, because MD5 is slower than everything else
-// that receiving does. At most digestBlockCount blocks wait for it.
-const (
-	digestBlockBytes = 1 << 20
-	digestBlockCount = 4
 )
 
 // Received is a body with the entity tag that S3 defines for it. The caller closes it.
@@ -47,9 +40,10 @@ func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, 
 func computeEntityTag(sizeHint int64, receive func(digest io.Writer) (*gateway.Upload, error)) (*Received, error) {
 	digest := md5.New() //nolint:gosec // S3 defines ETags with it.
 	output, flush := io.Writer(digest), func() {}
-	if sizeHint < 0 || sizeHint > digestBlockBytes {
-		background := startBackgroundDigest(digest)
-		output, flush = background, background.flush
+	if sizeHint < 0 || sizeHint > asynchash.BlockBytes {
+		// MD5 is slower than everything else that receiving does.
+		background := asynchash.NewWriter(digest)
+		output, flush = background, background.Flush
 	}
 	upload, err := receive(output)
 	flush()
@@ -80,41 +74,4 @@ func (s *Store) receiveObjects(ctx context.Context, digest io.Writer, size int64
 		err = streamErr
 	}
 	return upload, err
-}
-
-type backgroundDigest struct {
-	block      []byte
-	full, free chan []byte
-	done       chan struct{}
-}
-
-func startBackgroundDigest(digest hash.Hash) *backgroundDigest {
-	d := &backgroundDigest{full: make(chan []byte, digestBlockCount), free: make(chan []byte, digestBlockCount), done: make(chan struct{})}
-	for range digestBlockCount - 1 {
-		d.free <- nil
-	}
-	go func() {
-		defer close(d.done)
-		for block := range d.full {
-			digest.Write(block)
-			d.free <- block[:0]
-		}
-	}()
-	return d
-}
-
-func (d *backgroundDigest) Write(data []byte) (int, error) {
-	if len(d.block)+len(data) > digestBlockBytes {
-		d.full <- d.block
-		d.block = <-d.free
-	}
-	d.block = append(d.block, data...)
-	return len(data), nil
-}
-
-// flush waits until the digest has every byte. No Write may follow.
-func (d *backgroundDigest) flush() {
-	d.full <- d.block
-	close(d.full)
-	<-d.done
 }
