@@ -13,6 +13,8 @@ import (
 // contact is what a replica knows of a member, or of another host that has sent it a message.
 type contact struct {
 	address string
+	// acknowledged is the last append that this replica acknowledged to the contact since the contact's last heartbeat.
+	acknowledged entryID
 	// The other fields are from the contact's latest message.
 	heardAt      time.Time
 	incarnation  uint64
@@ -70,6 +72,7 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 		}
 		if message.GetType() == raftpb.MsgHeartbeat {
 			r.limitHeartbeatCommit(message)
+			sender.acknowledged = entryID{}
 		}
 	case raftpb.MsgAppResp:
 		// Only TrustDisk on an old disk leaves a follower with commits that its leader lacks.
@@ -101,6 +104,16 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(receiver.address, message.GetTerm())
 		return
+	case raftpb.MsgAppResp:
+		// An append that only announces a commit would repeat the last acknowledgement. If that one was lost, the
+		// leader asks again after its next heartbeat.
+		if !message.GetReject() {
+			acknowledged := entryID{message.GetTerm(), message.GetIndex()}
+			if acknowledged == receiver.acknowledged {
+				return
+			}
+			receiver.acknowledged = acknowledged
+		}
 	case raftpb.MsgPreVote:
 		if !r.recovery.isComplete {
 			return
