@@ -4,18 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
 )
 
 // journal/overload.md has the measurements behind these values.
 const (
-	// windowPerProcessor is about 5 ms of work, in units of one small fetch or one chunk.
-	windowPerProcessor = 32
+	// A read costs 1, and 1 more for each bytesPerCost, which takes about as much CPU time as a small read.
+	bytesPerCost       = 256 << 10
+	windowPerProcessor = 8
+	minWindow          = 32
 	maxWaitingReads    = 16384
 	lifoDelay          = 250 * time.Millisecond
 
@@ -41,24 +41,20 @@ func newAdmissionControl() (admissionControl, error) {
 	if err != nil {
 		return admissionControl{}, err
 	}
-	config := admission.Config{
-		Window: windowPerProcessor * runtime.GOMAXPROCS(0), MaxWaiting: maxWaitingReads, LIFODelay: lifoDelay, AwaitMarker: marker.AwaitRoundTrip,
-	}
-	// An experiment: "WINDOW_PER_PROCESSOR LIFO_MILLISECONDS".
-	var window, lifoMilliseconds int
-	if _, err := fmt.Sscan(os.Getenv("HOLDFAST_ADMISSION"), &window, &lifoMilliseconds); err == nil {
-		config.Window, config.LIFODelay = window*runtime.GOMAXPROCS(0), time.Duration(lifoMilliseconds)*time.Millisecond
-	}
+	reads := admission.NewQueue(admission.Config{
+		Window: max(windowPerProcessor*runtime.GOMAXPROCS(0), minWindow), MaxWaiting: maxWaitingReads, LIFODelay: lifoDelay,
+		AwaitMarker: marker.AwaitRoundTrip,
+	})
 	uploads := admission.NewQueue(admission.Config{
 		Window: max(uploadSlotsPerProcessor*runtime.GOMAXPROCS(0), minUploadSlots), MaxWaiting: maxWaitingUploads, LIFODelay: maxUploadWait / 2,
 	})
-	return admissionControl{marker: marker, reads: admission.NewQueue(config), uploads: uploads}, nil
+	return admissionControl{marker: marker, reads: reads, uploads: uploads}, nil
 }
 
 // admitResponse returns when a response may be built. It waits for as long as a fetch could still meet the deadline.
 func (g *Gateway) admitResponse(ctx context.Context, shared *response) error {
 	// A long response is charged for the segments that it fetches at once. Its own window paces the others.
-	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/crypt.ChunkSize)
+	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/bytesPerCost)
 	kind, maxWait := "read", min(computeReadDeadline(shared.key.length)-g.scheduler.getTailLatency(), maxRequestDeadline)
 	if shared.key.origin == originGateway {
 		kind, maxWait = "segment", maxSegmentWait
