@@ -17,20 +17,22 @@ const (
 	forwardedCostSeconds = 0.02
 )
 
-func (e *estimate) computeTimeCost(factor float64) float64 {
-	return (baseCostSeconds + e.duration.Seconds()) * factor
-}
-
-func (e *estimate) getForwardingCost() float64 {
-	if e.peer.scheduler.gateway.peers.IsLocal(e.peer.id) {
-		return 0
+// computeCost returns the expected seconds with their penalties. jitter is from 0 to 1.
+func (e *estimate) computeCost(jitter float64, isStable bool) float64 {
+	cost := baseCostSeconds + e.duration.Seconds()
+	if isStable {
+		cost = wire.StableReadCost * (cost + (wire.StableQueueCost-1)*e.queueSeconds)
 	}
-	return forwardedCostSeconds
+	cost *= 1 + costJitter*jitter
+	if !e.peer.presence.isLocal.Load() {
+		cost += forwardedCostSeconds
+	}
+	return cost
 }
 
 // drawCost returns the cost, with jitter, of a transfer that need not spare the stable peers.
 func (e *estimate) drawCost() float64 {
-	return e.computeTimeCost(1+costJitter*rand.Float64()) + e.getForwardingCost()
+	return e.computeCost(rand.Float64(), false)
 }
 
 // selectHolder returns the eligible holder of the best tier with the lowest cost.
@@ -38,23 +40,13 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 	holderCount, random, bestCost := len(f.file.holders), rand.Uint64(), 0.0
 	for step := range holderCount {
 		index := (int(random>>48) + step) % holderCount
-		// One random number supplies the first holder and every jitter.
-		factor := 1 + costJitter*float64(uint8(random>>(step*5%41)))/256
-		if f.file.stableHolders&(1<<index) != 0 {
-			factor *= wire.StableReadCost
-		}
-		if (ok && best.tier == tierHealthy && bestCost <= baseCostSeconds*factor) || !f.mayAskHolder(now, index) {
+		if !f.mayAskHolder(now, index) {
 			continue
 		}
 		candidate := f.estimateHolder(now, index)
-		cost := candidate.computeTimeCost(factor)
-		isBetter := func() bool {
-			return !ok || candidate.tier < best.tier || (candidate.tier == best.tier && cost < bestCost)
-		}
-		if isBetter() {
-			cost += candidate.getForwardingCost()
-		}
-		if isBetter() {
+		// One random number supplies the first holder and every jitter.
+		cost := candidate.computeCost(float64(uint8(random>>(step*5%41)))/256, f.file.stableHolders&(1<<index) != 0)
+		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && cost < bestCost) {
 			best, bestCost, ok = candidate, cost, true
 		}
 		if best.tier == tierHealthy && bestCost <= sufficientCostSeconds {

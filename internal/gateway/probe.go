@@ -61,19 +61,15 @@ func (p *peerState) isOffline() bool {
 
 // getQuietTime returns the silence after which the peer is probed. A very slow uplink sends in bursts that are far
 // apart, and answers to probes must not take a large share of it.
-func (p *peerState) getQuietTime() time.Duration {
-	quietTime := p.scheduler.getProbeDelay()
-	_, details := p.scheduler.gateway.peers.GetPeer(p.id)
-	if uplink := details.GetSpec().GetUplinkBytesPerSecond(); uplink > 0 {
-		quietTime = max(quietTime, convertSeconds(quietBytes/float64(max(uplink, minUplinkBytesPerSecond))))
-	}
-	return quietTime
+func (p *peerState) getQuietTime(now time.Time) time.Duration {
+	p.refreshPresence(now)
+	return max(p.scheduler.getProbeDelay(), convertSeconds(quietBytes*p.presence.secondsPerByte.loadValue()))
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
 // that has vanished.
 func (p *peerState) probeIfQuiet(now time.Time) {
-	g, quietTime := p.scheduler.gateway, p.getQuietTime()
+	g, quietTime := p.scheduler.gateway, p.getQuietTime(now)
 	if idleTime, ok := g.peers.GetIdleTime(p.id); ok && idleTime < quietTime {
 		// Bytes are arriving on this gateway's own link, which proves as much as an answer.
 		p.recordResult(now.Add(-idleTime), nil)

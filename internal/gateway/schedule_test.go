@@ -45,15 +45,15 @@ func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
 func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 	for _, c := range []struct {
 		readsPerSecond, minPercent, maxPercent int64
-	}{{4, 0, 0}, {30, 30, 50}} {
+	}{{4, 0, 0}, {30, 35, 45}} {
 		t.Run(fmt.Sprint(c.readsPerSecond), func(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, cluster *mockCluster, g *Gateway) {
-				// The uplinks carry 36 and 18 reads a second.
+				// Each uplink carries 18 reads a second, so at 30 the stable holder has to serve about 40%.
 				const size, readCount = 50_000, 300
 				cluster.stableHolders = 0b01
-				for index, uplink := range []int64{36 * size, 18 * size} {
-					cluster.peers[index].uplink.Store(uplink)
-					cluster.peers[index].spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
+				for _, peer := range cluster.peers {
+					peer.uplink.Store(18 * size)
+					peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: 18 * size}
 				}
 				var readers sync.WaitGroup
 				for seed := range uint64(readCount) {

@@ -41,6 +41,8 @@ const (
 	maxReportedQueueBytes   = 64 << 20
 	minUplinkBytesPerSecond = 1 << 10
 
+	recentPeerCount = 1 << 15
+
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
 
@@ -66,6 +68,8 @@ const (
 type scheduler struct {
 	gateway *Gateway
 	peers   sync.Map // peer ID to *peerState
+	// recentPeers is a direct-mapped cache of peers, whose lookups take several cache misses.
+	recentPeers [recentPeerCount]atomic.Pointer[peerState]
 	// startedAt is the origin of the times that are stored in atomic integers.
 	startedAt time.Time
 	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
@@ -83,10 +87,15 @@ func newScheduler(g *Gateway) *scheduler {
 }
 
 func (s *scheduler) getPeer(peerID uint64) *peerState {
+	recent := &s.recentPeers[peerID%recentPeerCount]
+	if state := recent.Load(); state != nil && state.id == peerID {
+		return state
+	}
 	state, ok := s.peers.Load(peerID)
 	if !ok {
 		state, _ = s.peers.LoadOrStore(peerID, &peerState{scheduler: s, id: peerID})
 	}
+	recent.Store(state.(*peerState))
 	return state.(*peerState)
 }
 
@@ -128,7 +137,7 @@ func (s *scheduler) trySpendHedgeTokens() bool {
 type peerState struct {
 	scheduler *scheduler
 	id        uint64
-	reads     readTally
+	presence  cachedPresence
 
 	outstandingBytes atomic.Int64
 	// reportedQueueBytes, latencySeconds and secondsPerByte are as of measuredAt.
@@ -137,6 +146,8 @@ type peerState struct {
 	measuredAt                     atomic.Int64
 	// silentSince is the time of the first probe or failure that no answer has followed; nil if there is none.
 	silentSince, penalizedUntil atomic.Pointer[time.Time]
+
+	reads readTally
 
 	// mutex guards the remaining fields, and the changes of silentSince and penalizedUntil.
 	mutex                sync.Mutex
@@ -157,6 +168,8 @@ type estimate struct {
 	// loadBytes is the fetch and what is queued before it; transferTime is what the uplink needs for them.
 	loadBytes              int64
 	transferTime, duration time.Duration
+	// queueSeconds is the part of transferTime before the fetch.
+	queueSeconds float64
 	// secondsPerByte is 0 while the uplink is unknown.
 	secondsPerByte float64
 }
@@ -172,25 +185,22 @@ func (p *peerState) getMeasurementAge(now time.Time) (seconds, freshness float64
 }
 
 func (p *peerState) estimateFetch(now time.Time, length int64) estimate {
-	state, details := p.scheduler.gateway.peers.GetPeer(p.id)
+	p.refreshPresence(now)
 	age, freshness := p.getMeasurementAge(now)
-	result := estimate{peer: p, secondsPerByte: p.secondsPerByte.loadValue() * freshness}
-	if uplink := details.GetSpec().GetUplinkBytesPerSecond(); uplink > 0 {
-		result.secondsPerByte = max(result.secondsPerByte, 1/float64(max(uplink, minUplinkBytesPerSecond)))
-	}
+	result := estimate{peer: p, secondsPerByte: max(p.secondsPerByte.loadValue()*freshness, p.presence.secondsPerByte.loadValue())}
 	queuedBytes := p.outstandingBytes.Load()
 	if result.secondsPerByte > 0 {
 		// The reported queue includes this gateway's requests, and has drained since the report.
 		queuedBytes = max(queuedBytes, int64(max(float64(p.reportedQueueBytes.Load())-age/result.secondsPerByte, 0)))
 	}
-	result.loadBytes = queuedBytes + length
+	result.loadBytes, result.queueSeconds = queuedBytes+length, float64(queuedBytes)*result.secondsPerByte
 	result.transferTime = convertSeconds(float64(result.loadBytes) * result.secondsPerByte)
 	result.duration = result.transferTime + convertSeconds(p.latencySeconds.loadValue()*freshness)
 
 	silence, penalizedUntil := p.getSilence(now), p.penalizedUntil.Load()
 	isSilent := silence > 0
 	isSuspect := (penalizedUntil != nil && now.Before(*penalizedUntil)) || (isSilent && silence > p.scheduler.getProbeDelay())
-	switch {
+	switch state := p.presence.getState(); {
 	case state == presence.Offline:
 		result.tier = tierOffline
 	case isSuspect:

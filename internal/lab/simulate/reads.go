@@ -88,10 +88,12 @@ func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 		p := &s.peers[index]
 		// Beyond saturation the idle rate stays positive and keeps falling, so the least overloaded holder wins.
 		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
-		cost := (readLatencySeconds + stripeBytes/idleRate) * (1 + readCostJitter*s.random.Float64())
+		cost := readLatencySeconds + stripeBytes/idleRate
 		if p.isSpared {
-			cost *= wire.StableReadCost
+			queueSeconds := stripeBytes/idleRate - stripeBytes/p.uplink
+			cost = wire.StableReadCost * (cost + (wire.StableQueueCost-1)*queueSeconds)
 		}
+		cost *= 1 + readCostJitter*s.random.Float64()
 		if cost < bestCost {
 			best, bestCost = p, cost
 		}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
+
+var uplinkPhaseDuration = flag.Duration("uplink-phase", 2*time.Second, "length of each phase of TestUplinkLimitHoldsUnderReadsAndRepair")
+
+const (
+	testUplinkRate = 20_000_000 / 8
+	// uplinkSlackBytes is the bucket's burst, its overdraft and a quantum, which are 90 ms of the rate, and some log lines.
+	uplinkSlackBytes = testUplinkRate / 10
+	// Reads of uplinkReadSize every uplinkReadInterval take 30% of two uplinks.
+	uplinkReadSize     = 50_000
+	uplinkReadInterval = time.Second / 30
+)
+
+// writeSample is the kernel's count of the bytes that a process has written, as of some time between two others.
+type writeSample struct {
+	earliest, latest time.Time
+	bytes            float64
+}
+
+func (c *testCluster) sampleWrites(ctx context.Context, name string) (samples []writeSample) {
+	nodes := c.Manifest().Nodes
+	process, err := procfs.NewProc(nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == name })].PID)
+	for isLast := false; err == nil && !isLast; {
+		isLast = len(samples) > 0 && !syncutil.Sleep(ctx, 100*time.Millisecond)
+		earliest := time.Now()
+		var counters procfs.ProcIO
+		counters, err = process.IO()
+		samples = append(samples, writeSample{earliest, time.Now(), float64(counters.WChar)})
+	}
+	if err != nil {
+		c.t.Errorf("read the I/O counters of %s: %v", name, err)
+	}
+	return samples
+}
+
+// checkUplinkLimit checks every interval between two samples, and returns the highest utilization over at least a second.
+// A slow machine cannot make it fail.
+func checkUplinkLimit(t *testing.T, name string, samples []writeSample) (peakUtilization float64) {
+	for index, first := range samples {
+		for _, last := range samples[index+1:] {
+			sentBytes, seconds := last.bytes-first.bytes, last.latest.Sub(first.earliest).Seconds()
+			if limit := testUplinkRate*seconds + uplinkSlackBytes; sentBytes > limit {
+				t.Fatalf("%s sent %.0f bytes in %.3f s; its uplink allows %.0f", name, sentBytes, seconds, limit)
+			}
+			if seconds >= 1 {
+				peakUtilization = max(peakUtilization, sentBytes/seconds/testUplinkRate)
+			}
+		}
+	}
+	return peakUtilization
+}
+
+// runUplinkPhase sends reads with Poisson arrivals, checks the uplinks of sources, and logs the latencies.
+func (c *testCluster) runUplinkPhase(phase string, sources []string, files []testFile, meanInterval time.Duration) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var samplers, readers sync.WaitGroup
+	samples := make([][]writeSample, len(sources))
+	for index, name := range sources {
+		samplers.Go(func() { samples[index] = c.sampleWrites(ctx, name) })
+	}
+	repairBytes, startedAt := c.getStatus().RepairBytesTotal, time.Now()
+	random, latencies := rand.New(rand.NewPCG(1, 2)), make([]time.Duration, *uplinkPhaseDuration/meanInterval)
+	for index := range latencies {
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
+		readers.Go(func() {
+			sentAt := time.Now()
+			if err := c.checkRead(files[index%len(files)]); err != nil {
+				c.t.Errorf("%s: %v", phase, err)
+			}
+			latencies[index] = time.Since(sentAt)
+		})
+	}
+	readers.Wait()
+	cancel()
+	samplers.Wait()
+	var sentBytes, peakUtilization float64
+	for index, name := range sources {
+		peakUtilization = max(peakUtilization, checkUplinkLimit(c.t, name, samples[index]))
+		sentBytes += samples[index][len(samples[index])-1].bytes - samples[index][0].bytes
+	}
+	if sentBytes < float64(len(latencies)*uplinkReadSize)/4 {
+		c.t.Errorf("%s: the counters show %.0f bytes for %d reads of %d bytes", phase, sentBytes, len(latencies), uplinkReadSize)
+	}
+	slices.Sort(latencies)
+	c.t.Logf("%s: %d reads, p50 %v, p99 %v; utilization %.3f on average and %.3f at the peak; %d repair bytes",
+		phase, len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100],
+		sentBytes/time.Since(startedAt).Seconds()/float64(len(sources)*testUplinkRate), peakUtilization, c.getStatus().RepairBytesTotal-repairBytes)
+}
+
+// The latencies are a measurement, and are not asserted. docs/scale.md has those of -uplink-phase 30s.
+func TestUplinkLimitHoldsUnderReadsAndRepair(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.Peers = 2, localcluster.GeneratePeers(7)
+		options.Settings.Target, options.Settings.MaxVolumeBytes = 3, testUplinkRate/2
+		for index := range options.Peers {
+			options.Peers[index].Spec.UplinkBytesPerSecond, options.Peers[index].Stopped = testUplinkRate, index >= 3
+		}
+	})
+	var files []testFile
+	for range 64 {
+		files = append(files, c.upload(makeContent(uplinkReadSize)))
+	}
+	// Repair has enough to saturate both sources for one and a half phases.
+	for range int(uplinkPhaseDuration.Seconds() * 3) {
+		c.upload(makeContent(testUplinkRate))
+	}
+	peers := c.listNodes(localcluster.RolePeer)
+	sources := peers[:2]
+	c.forNodes(c.KillNode, peers[2])
+	c.waitForPeersOnline(2)
+	c.runUplinkPhase("no repair", sources, files, uplinkReadInterval)
+	c.runUplinkPhase("overload", sources, files, uplinkReadInterval/4)
+
+	// Repair starts once it has destinations.
+	c.forNodes(c.StartNode, peers[3:]...)
+	c.waitUntil(func() error {
+		if status := c.getStatus(); status.RepairBytesTotal == 0 {
+			return fmt.Errorf("no repair has started: %+v", status)
+		}
+		return nil
+	})
+	c.runUplinkPhase("repair", sources, files, uplinkReadInterval)
+	c.waitForHolders(files[0], "online", 3)
+}
