@@ -27,7 +27,7 @@ const (
 	frameHeaderSize = 4
 	envelopeSize    = 24
 	cancelBodySize  = 4
-	maxFrameData    = 63 << 10
+	maxFrameData    = 3 * recordSize
 	maxErrorLength  = 4 << 10
 	flagBackground  = 1
 )

@@ -7,7 +7,7 @@ import (
 
 // maxUnflushedBytes is the size of the inline responses from which they are written before further requests are read,
 // while they are still in the CPU's cache.
-const maxUnflushedBytes = 48 << 10
+const maxUnflushedBytes = 2 * recordSize
 
 // ErrWouldBlock is returned by an inline handler to pass its request to the method's ordinary handler.
 var ErrWouldBlock = errors.New("the request cannot be served without a wait")

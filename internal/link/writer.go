@@ -12,8 +12,8 @@ const (
 	// A batch is the frames of one write to the socket. Its size adapts to the link, because an urgent frame waits
 	// for the batch before it. The largest fits in one 64 KiB packet of the kernel, so that it arms no pacing timer.
 	minBatchSize     = 4 << 10
-	initialBatchSize = 32 << 10
-	maxBatchSize     = 63 << 10
+	initialBatchSize = 2 * recordSize
+	maxBatchSize     = 3 * recordSize
 	fastWriteTime    = 5 * time.Millisecond
 	slowWriteTime    = 50 * time.Millisecond
 
