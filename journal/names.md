@@ -47,10 +47,58 @@ The guess was that 2 would be clearly best. It uses the least CPU, but in three 
 and 16 thousand against 25, 27 and 21 without batching, presumably because requests queue behind a descheduled leader.
 
 The native API served 89,000 GETs/s where S3 served 31,000 to 32,000. In the gateway's profile, signatures take 7% and system calls
-25%. Caching names under leases would remove the round trip, but every overwrite would then wait for every gateway.
+25%. Those reads now use the batcher of file lookups, with one call in flight per shard.
+
+### Caching names
+
+The round trip was half of a cached S3 read. Caching had been rejected because every write would wait for every gateway. Three things remove
+most of that cost: only objects that exist are cached, so a new name waits for nobody; the lease is short; and a gateway takes none until it reads a name.
+
+| Option | Outcome |
+| --- | --- |
+| Invalidate after the commit and before the acknowledgement, as deletes of files do | Not linearizable: one gateway can read the new object, and then another its cached old one. |
+| The 4 s lease of deletes | An overwrite would stall for 4.4 s after a failover. That lease is long so that reads survive one, which reads of names do not promise. |
+| A lease per name without invalidation | Overwriting a name that was just read would always wait for the lease. |
+| **Revoke before the commit, under a lease of 0.6 s** | An overwrite or delete costs one round trip to the gateways, and at most 0.66 s after a failover or a gateway's failure. |
+
+Why it is linearizable:
+
+1. A read takes the leader's cursor before it reads, and gets none while its key is being changed. So a change that replaces its value begins later.
+2. That change finds the key present and revokes it, or finds it absent. In the second case the value's creator ran concurrently and revoked it.
+   Either revocation is after the cursor, and precedes the change's commit.
+3. The leader waits until each gateway has applied the revocation or its lease has ended. A lease is renewed only together with all revocations.
+4. A gateway stores no value whose cursor is older than one that it has applied, and looks at the entry again after it has checked the lease.
+5. A change is proposed only in the term that revoked for it. A new leader waits out its predecessor's leases before it completes a revocation.
+
+CPU µs per 16 KiB GET on 2 server cores, as median and quartiles of 20 alternating slices (the [method](http-server.md#method)):
+
+| Variant | Cached: gateway | Coordinator | Uncached: gateway | Coordinator |
+| --- | --- | --- | --- | --- |
+| Commit ddcd745 | 68 (60–90) | 17 (16–25) | 156 (137–173) | 35 (33–41) |
+| With the [read loop](http-server.md), and other work on uncached reads | 63 (52–70) | 18 (15–22) | 134 (108–149) | 29 (24–33) |
+| With the cache, or the new batcher when caches are off | 37 (32–40) | 0.7 | 118 (106–136) | 22 (20–26) |
+| The same build's HTTP API | 25 (23–30) | 0.5 | 90 (80–101) | 5 (4–6) |
+
+Verifying a signature then went from 3.9–5.2 µs and 1,384 bytes of garbage to 3.0–3.6 µs and 376.
+
+Three ideas for uncached names were dropped. In these runs the machine was slower, and S3 cost 95 µs more than the HTTP API:
+
+| Idea | CPU µs per read, all processes |
+| --- | --- |
+| Holding a batch for up to 2 ms while reads are fetching | 289 and 299, for two thresholds, against 286 |
+| One call for all of a coordinator's shards, bounded by putting every name in one shard | 291 against 323; the HTTP API varied from 207 to 227 in that run |
+| Also trusting the lease instead of a read index, bounded by removing it | 285. With three replicas it would save a round of heartbeats too; that was not measured. |
+
+Together the last two would save about a tenth, for a second lookup path with a fallback.
+
+## Writes
 
 A PUT adds one commit to an upload: 1,120 and 1,240 per second against 1,330 and 1,300 by hash. The peers take about two thirds of its
 CPU time, for 8 copies. The goal of a multiple of 2,300 PUTs/s was missed: the best run reached 1,700.
+
+A new name now shares a batch and a Raft entry with [uploads](uploads.md). In one run at `--target 3` on 3 cores, S3 served 1,253 PUTs/s and the HTTP API 1,350.
+The difference was 111 µs in the gateway, of which MD5 is 26, and 131 in the coordinator, of which the cache's check for an existing key is about 13.
+With one gateway, overwrites ran at 207/s with revocations and 218/s without, within quartiles of 162 to 252; releasing the old file dominates them.
 
 ## Multipart uploads
 
@@ -65,3 +113,6 @@ from the hash and the range. Renaming the 2 GiB object with the aws CLI then too
 
 A stress test of reads during overwrites still passed with the read's retry removed: the old file outlives the lookup almost
 always. It was replaced by a test that overwrites the name between the lookup and the read.
+
+The cache's test runs real stores and a real leader on a fake clock, with delays, partitions and failovers, and checks the history with Porcupine. Of nine
+bugs planted one at a time, the tests in package shardleader caught eight. The ninth, caching an answer from another term, got a test of its own.
