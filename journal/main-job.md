@@ -32,8 +32,8 @@ is flat: socket writes 14%, the scheduler 11%, allocation 8%, choosing holders 3
 | Arriving bytes count as an answer to a probe | 2,406 probes to 53–64 in the first 7 s |
 | Copy reports every 200 ms instead of 20 ms; a heap ballast for coordinators | Not measured separately |
 
-The raw pack read has a cost. `RWF_NOWAIT` does not wait for data, but the kernel may still wait for file system metadata,
-and the peer then answers nothing until it returns. Gateways treat such a peer as silent.
+The raw pack read had a cost. `RWF_NOWAIT` does not wait for data, but the kernel could still wait for the file system,
+and the peer then answered nothing until it returned. [link-cost.md](link-cost.md) has the fix.
 
 Wrong guess: the first run of each series on a fresh virtual machine missed 5 to 48% of an hour's reads, and we blamed the
 setting under test twice. The host was taking up to 8 cores, and less in each later run. Touching 32 GB of memory before
