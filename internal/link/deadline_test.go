@@ -64,14 +64,14 @@ func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
 			connectionIndex int
 			seconds         int8
 			isBackground    bool
-			maxTransfers    time.Duration
+			maxTransfers    int
 		}{
 			{"early deadline on a busy connection", 0, 1, false, 2},
 			{"early deadline on an idle connection", 2, 1, false, 1},
 			{"no deadline", 2, 0, false, 2},
 			{"background", 2, 0, true, backgroundShare + 1},
 		} {
-			if elapsed, limit := call(ctx, c.connectionIndex, c.seconds, c.isBackground), c.maxTransfers*transferTime*6/5; elapsed > limit {
+			if elapsed, limit := call(ctx, c.connectionIndex, c.seconds, c.isBackground), time.Duration(c.maxTransfers)*transferTime*6/5; elapsed > limit {
 				t.Errorf("%s took %v of virtual time; expected at most %v", c.name, elapsed, limit)
 			}
 		}
