@@ -80,7 +80,7 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c Caller, request *Req) (*R
 
 // CallWithPayload executes a call and returns the response's header and payload.
 func (m Method[Req, Resp]) CallWithPayload(ctx context.Context, c Caller, request *Req, payload []byte) (*Resp, []byte, error) {
-	header, err := proto.Marshal(any(request).(proto.Message))
+	header, err := encodeHeader(request)
 	if err != nil {
 		return nil, nil, Errorf(CodeInvalid, "encode %s request: %w", m.Name, err)
 	}
@@ -89,7 +89,7 @@ func (m Method[Req, Resp]) CallWithPayload(ctx context.Context, c Caller, reques
 		return nil, nil, err
 	}
 	response := new(Resp)
-	if err := proto.Unmarshal(reply.Header, any(response).(proto.Message)); err != nil {
+	if err := decodeHeader(reply.Header, response); err != nil {
 		return nil, nil, Errorf(CodeInvalid, "malformed %s response header: %w", m.Name, err)
 	}
 	return response, reply.Payload, nil
@@ -117,17 +117,34 @@ func (m Method[Req, Resp]) HandleWithPooledPayload(mux *Mux, handler func(contex
 func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) CallerFunc {
 	return func(ctx context.Context, message Request) (Response, error) {
 		request := new(Req)
-		if err := proto.Unmarshal(message.Header, any(request).(proto.Message)); err != nil {
+		if err := decodeHeader(message.Header, request); err != nil {
 			return Response{}, Errorf(CodeInvalid, "malformed %s request header: %w", m.Name, err)
 		}
 		response, payload, err := handler(ctx, request, message.Payload)
 		if err != nil {
 			return Response{}, err
 		}
-		header, err := proto.Marshal(any(response).(proto.Message))
+		header, err := encodeHeader(response)
 		if err != nil {
 			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
 		}
 		return Response{Header: header, Payload: payload, isPooled: template.isPooled, deadline: getResponseDeadline(request)}, nil
 	}
+}
+
+// encodeHeader and decodeHeader skip the protobuf runtime for an empty header, because its tables are rarely in the
+// CPU's cache of a mostly idle process.
+func encodeHeader[T any](header *T) ([]byte, error) {
+	if header == nil {
+		return nil, nil
+	}
+	return proto.Marshal(any(header).(proto.Message))
+}
+
+// decodeHeader requires a new header.
+func decodeHeader[T any](encoded []byte, header *T) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, any(header).(proto.Message))
 }

@@ -88,7 +88,11 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 		}
 		return max(time.Duration((requiredTokens-u.tokens)/u.rate*float64(time.Second)), minUplinkDelay)
 	}
-	u.tokens -= float64(fill(u.quantum, allowBulk))
+	budget := u.quantum
+	if allowBulk && len(u.waiters) == 0 {
+		budget += int(u.tokens) // The following turns would start at once, each with a write of its own.
+	}
+	u.tokens -= float64(fill(budget, allowBulk))
 	if allowBulk {
 		u.turnCount++
 		share.lastTurn = u.turnCount

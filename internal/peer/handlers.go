@@ -64,12 +64,20 @@ func (d *daemon) admitRead() error {
 	return nil
 }
 
+// makeReadResponse returns nil, which needs no encoding, while nothing is queued.
+func (d *daemon) makeReadResponse() *wire.ReadResponse {
+	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > 0 {
+		return &wire.ReadResponse{QueuedBytes: queuedBytes}
+	}
+	return nil
+}
+
 func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
 	if err := d.admitRead(); err != nil {
 		return nil, nil, err
 	}
 	data, err := d.store.Read(request)
-	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, err
+	return d.makeReadResponse(), data, err
 }
 
 func (d *daemon) handleCachedRead(request *wire.ReadRequest) (*wire.ReadResponse, []byte, error) {
@@ -80,7 +88,7 @@ func (d *daemon) handleCachedRead(request *wire.ReadRequest) (*wire.ReadResponse
 	if !ok {
 		return nil, nil, link.ErrWouldBlock
 	}
-	return &wire.ReadResponse{QueuedBytes: d.uplink.Load().GetQueuedBytes()}, data, nil
+	return d.makeReadResponse(), data, nil
 }
 
 func (d *daemon) admitAppend(volumeID uint64) error {
