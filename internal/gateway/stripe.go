@@ -7,11 +7,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
 
 const (
-	// maxStripeChunks is the most that one request asks of one holder: 256 KiB.
-	maxStripeChunks = 4
+	// maxStripeChunks is the most that one request asks of one holder: 512 KiB.
+	maxStripeChunks = 8
+	// defaultStripeChunks applies to a holder whose uplink is unknown.
+	defaultStripeChunks = 4
 	// maxStripeTime is the transfer time above which a stripe is cut short, to at least one chunk.
 	maxStripeTime = 10 * time.Millisecond
 )
@@ -32,7 +35,10 @@ func (f *fetcher) fetchSegment(ctx context.Context, result *segment) error {
 			group, ctx = errgroup.WithContext(ctx)
 		}
 		stripeContext := ctx
-		group.Go(func() error { return fetch.fetchChunks(stripeContext) })
+		group.Go(func() error {
+			goroutine.GrowStack()
+			return fetch.fetchChunks(stripeContext)
+		})
 		rest.first = fetch.chunks.end
 	}
 	return group.Wait()
@@ -46,8 +52,10 @@ func (f *fetcher) planStripe(chunks chunkRange) *stripeFetch {
 		return fetch
 	}
 	if limit := chunks.getPrefix(maxStripeChunks); limit != fetch.chunks {
-		// A holder whose uplink is unknown gets the largest stripe.
-		count := int64(min(maxStripeTime.Seconds()/(holder.secondsPerByte*crypt.SealedChunkSize), maxStripeChunks))
+		count := int64(defaultStripeChunks)
+		if holder.secondsPerByte > 0 {
+			count = int64(min(maxStripeTime.Seconds()/(holder.secondsPerByte*crypt.SealedChunkSize), maxStripeChunks))
+		}
 		if count > 1 {
 			fetch.chunks.end = min(chunks.first+count, limit.end)
 			holder = fetch.estimateHolder(now, holder.holderIndex)
