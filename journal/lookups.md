@@ -8,7 +8,7 @@ varies by a factor of two. Versions ran alternately, and counts of system calls 
 
 In the throughput benchmark's profile, `pebble.Get` was 39%: cache misses in a memtable's skip list, 12 µs for each lookup with only 10,000
 files. Protobuf was 12%, and most of the rest was the call itself: two system calls, a goroutine and the waking of a second thread.
-A call costs an idle coordinator 70 µs or more, and calls carried about two lookups.
+A call costs an idle coordinator 70 µs or more.
 
 ## Changes
 
@@ -47,7 +47,7 @@ made smaller batches, and calls are the cost. The reads' median varied from 4 to
 Not built:
 
 - Naming each volume's holders once in a response. Among a million volumes, a batch almost never repeats one.
-- One Pebble iterator for a batch. It saves the setup, but not the seeks, and those were 95% of `Get`.
+- One Pebble iterator for a batch. It saves the setup, but not the seeks, and those were 92% of `Get`.
 - A cache of recent lookups. The gateways' caches have already taken the popular files.
 - An index on followers. It would triple the memory to save 20 s of slower lookups after a failover.
 
@@ -58,7 +58,7 @@ Three coordinators and 300 peers with the evening's churn, without requests, use
 | Suspect | Finding |
 | --- | --- |
 | Waking up | 48% of the coordinators' samples were in Go's scheduler. Each of five Raft groups ticked 40 times a second, at its own phase. |
-| Raft's messages | Most of the rest. Each message is a call with a reply. |
+| Calls, and the Raft loops | Most of the rest. Each Raft message is a call with a reply. |
 | Placement, inventories, presence, status | None is among the 75 largest entries of the profile. |
 | Gateways | Pings of peers. Presence is 1%, and the dashboard's sampling less. |
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -31,21 +32,32 @@ type testCluster struct {
 	pool     *link.Pool
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+// reserveAddresses returns addresses below the ephemeral ports, which an outgoing connection could take, and above those
+// of local clusters. Listening on the port before them keeps other tests away.
+func reserveAddresses(t *testing.T, count int) (addresses []string) {
+	const firstPort, endPort = 31744, 32768
+	for port := firstPort; port+count < endPort; port += count + 1 {
+		if reservation, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			t.Cleanup(func() { testutil.RequireNoError(t, reservation.Close()) })
+			for offset := range count {
+				addresses = append(addresses, fmt.Sprint("127.0.0.1:", port+1+offset))
+			}
+			return addresses
+		}
+	}
+	t.Fatalf("no block of ports from %d to %d is free", firstPort, endPort)
+	return nil
 }
 
 func newTestCluster(t *testing.T, indexedFiles int64) *testCluster {
-	file := &identity.ClusterFile{Key: crypt.NewKey(), CoordinatorAddresses: []string{findFreeAddress(t), findFreeAddress(t)}}
+	addresses := reserveAddresses(t, 4)
+	file := &identity.ClusterFile{Key: crypt.NewKey(), CoordinatorAddresses: addresses[:2]}
 	c := &testCluster{t: t, settings: wire.NewDefaultSettings(), pool: link.NewPool(identity.NewAuthority(file.Key).NewClientTLS())}
 	t.Cleanup(c.pool.Close)
 	c.settings.ShardCount, c.settings.ReplicaCount = testShardCount, 1
-	for _, address := range file.CoordinatorAddresses {
+	for index, address := range file.CoordinatorAddresses {
 		c.configs = append(c.configs, Config{
-			DataDirectory: t.TempDir(), ListenAddress: address, MetricsAddress: findFreeAddress(t), Cluster: file,
+			DataDirectory: t.TempDir(), ListenAddress: address, MetricsAddress: addresses[2+index], Cluster: file,
 			IndexedFiles: indexedFiles, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
