@@ -15,14 +15,16 @@ const (
 	sufficientCostSeconds = 1.5 * baseCostSeconds
 	// forwardedCostSeconds prices the work of the second gateway, when the peer has no link to this one.
 	forwardedCostSeconds = 0.02
+	// stablePenaltyShare, of the time until the deadline, is the most that a fetch pays to avoid a stable peer. Without
+	// the limit, urgent reads fill the queues of slow holders, and the files that have no others miss their deadlines.
+	stablePenaltyShare = 1.0 / 32
 )
 
-// computeCost returns the expected seconds with their penalties. jitter is from 0 to 1.
-func (e *estimate) computeCost(jitter float64, isStable bool) float64 {
+// computeCost returns the expected seconds with their penalties. jitter is from 0 to 1. maxStablePenalty is in
+// seconds, and 0 for a peer that is not spared.
+func (e *estimate) computeCost(jitter, maxStablePenalty float64) float64 {
 	cost := baseCostSeconds + e.duration.Seconds()
-	if isStable {
-		cost = wire.StableReadCost * (cost + (wire.StableQueueCost-1)*e.queueSeconds)
-	}
+	cost += min(wire.StableReadCost*(cost+(wire.StableQueueCost-1)*e.queueSeconds)-cost, maxStablePenalty)
 	cost *= 1 + costJitter*jitter
 	if !e.peer.presence.isLocal.Load() {
 		cost += forwardedCostSeconds
@@ -32,12 +34,13 @@ func (e *estimate) computeCost(jitter float64, isStable bool) float64 {
 
 // drawCost returns the cost, with jitter, of a transfer that need not spare the stable peers.
 func (e *estimate) drawCost() float64 {
-	return e.computeCost(rand.Float64(), false)
+	return e.computeCost(rand.Float64(), 0)
 }
 
 // selectHolder returns the eligible holder of the best tier with the lowest cost.
 func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 	holderCount, random, bestCost := len(f.file.holders), rand.Uint64(), 0.0
+	maxStablePenalty := stablePenaltyShare * max(f.deadline.Sub(now).Seconds(), 0)
 	for step := range holderCount {
 		index := (int(random>>48) + step) % holderCount
 		if !f.mayAskHolder(now, index) {
@@ -45,7 +48,7 @@ func (f *stripeFetch) selectHolder(now time.Time) (best estimate, ok bool) {
 		}
 		candidate := f.estimateHolder(now, index)
 		// One random number supplies the first holder and every jitter.
-		cost := candidate.computeCost(float64(uint8(random>>(step*5%41)))/256, f.file.stableHolders&(1<<index) != 0)
+		cost := candidate.computeCost(float64(uint8(random>>(step*5%41)))/256, float64(f.file.stableHolders>>index&1)*maxStablePenalty)
 		if !ok || candidate.tier < best.tier || (candidate.tier == best.tier && cost < bestCost) {
 			best, bestCost, ok = candidate, cost, true
 		}

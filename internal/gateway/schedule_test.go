@@ -45,10 +45,10 @@ func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
 func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 	for _, c := range []struct {
 		readsPerSecond, minPercent, maxPercent int64
-	}{{4, 0, 0}, {30, 35, 45}} {
+	}{{4, 0, 0}, {30, 40, 55}} {
 		t.Run(fmt.Sprint(c.readsPerSecond), func(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, cluster *mockCluster, g *Gateway) {
-				// Each uplink carries 18 reads a second, so at 30 the stable holder has to serve about 40%.
+				// Each uplink carries 18 reads a second, so at 30 the stable holder has to serve at least 40%.
 				const size, readCount = 50_000, 300
 				cluster.stableHolders = 0b01
 				for _, peer := range cluster.peers {
@@ -68,6 +68,26 @@ func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStablePenaltyIsLimitedByTheDeadline(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// A chunk takes 0.4 s from the stable holder, and 0.6 s from the other.
+		c.stableHolders = 0b01
+		c.peers[0].spec = &wire.PeerSpec{UplinkBytesPerSecond: crypt.ChunkSize * 10 / 4}
+		c.peers[1].spec = &wire.PeerSpec{UplinkBytesPerSecond: crypt.ChunkSize * 10 / 6}
+		resolved, err := g.resolveFile(t.Context(), c.addFile(1, crypt.ChunkSize, 1, 2).sha256)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for timeLeft, expected := range map[time.Duration]int{-time.Second: 0, time.Second: 0, time.Minute: 1} {
+			fetch := &stripeFetch{fetcher: g.newFetcher(resolved.file), chunks: chunkRange{0, 1}}
+			fetch.deadline = time.Now().Add(timeLeft)
+			if holder, _ := fetch.selectHolder(time.Now()); holder.holderIndex != expected {
+				t.Errorf("the holder is %d with %v left; expected %d", holder.holderIndex, timeLeft, expected)
+			}
+		}
+	})
 }
 
 func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
