@@ -112,7 +112,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		writer.isStaged, writer.isBackground = request.Staged, true
 	}
 	fetcher := g.newFetcher(&location{id: id, size: size})
-	err := transferParts(ctx, size, func(ctx context.Context, index int64) error {
+	err := transferParts(ctx, size, nil, func(ctx context.Context, index int64) error {
 		chunks := getSegmentChunks(index, size)
 		length := chunks.getSealedLength(size)
 		if err := g.copyBuffers.Acquire(ctx, length); err != nil {

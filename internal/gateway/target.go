@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ type uploadTarget struct {
 	// err is set before state becomes targetFailed.
 	err              error
 	progressDeadline atomic.Pointer[time.Time]
+	writtenPartCount atomic.Int64
+	// isYielding is set while the acknowledgement waits for other targets, which are further ahead.
+	isYielding atomic.Bool
 }
 
 func (t *uploadTarget) markRunning() {
@@ -69,4 +73,29 @@ func measureSpread(targets []*uploadTarget) spread {
 func (rule spread) countDeficit(targets []*uploadTarget) int {
 	actual := measureSpread(targets)
 	return max(rule.groupCount-actual.groupCount, 0) + max(rule.zoneCount-actual.zoneCount, 0) + max(rule.networkCount-actual.networkCount, 0)
+}
+
+// prioritizeLeaders makes the targets that are behind those that will meet the rule first yield to them. Where targets
+// share a bottleneck, that brings the acknowledgement forward; elsewhere a yielding target can still overtake.
+func (rule spread) prioritizeLeaders(targets []*uploadTarget) {
+	progress := make(map[*uploadTarget]int64, len(targets))
+	for _, target := range targets {
+		// Counting the parts in flight keeps equally fast targets from taking turns as leaders.
+		if progress[target] = target.writtenPartCount.Load(); !target.isYielding.Load() {
+			progress[target] += partWindow - 1
+		}
+	}
+	slices.SortStableFunc(targets, func(left, right *uploadTarget) int { return cmp.Compare(progress[left], progress[right]) })
+	// The leaders are those that remain when every target that the rule can spare is removed, slowest first.
+	leaders := targets
+	for _, target := range targets {
+		others := slices.DeleteFunc(slices.Clone(leaders), func(leader *uploadTarget) bool { return leader == target })
+		if rule.countDeficit(others) == 0 {
+			leaders = others
+		}
+	}
+	for _, target := range targets {
+		// Until every leader has written a part, the order says nothing about speed.
+		target.isYielding.Store(leaders[0].writtenPartCount.Load() > 0 && !slices.Contains(leaders, target))
+	}
 }

@@ -134,6 +134,9 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	if err != nil {
 		return false, err
 	}
+	for _, target := range s.targets {
+		target.isYielding.Store(false)
+	}
 	request := &wire.CommitUploadRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation, Reference: reference}
 	for _, target := range synced {
 		request.Placements = append(request.Placements, target.placement)
@@ -278,6 +281,9 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			if s.rule.countDeficit(slices.Concat(expected, status.stalled)) > 0 {
 				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
 			}
+		}
+		if s.sealer.upload.Size > maxBufferedBytes {
+			s.rule.prioritizeLeaders(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
 		select {

@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -89,25 +90,27 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 	return use(part)
 }
 
-// transferParts calls transfer for each part of a file, partWindow at a time, until one fails.
-func transferParts(ctx context.Context, fileSize int64, transfer func(ctx context.Context, index int64) error) error {
+// transferParts calls transfer for each part of a file, partWindow at a time, until one fails. While isYielding,
+// which may be nil, is set, it transfers one part at a time.
+func transferParts(ctx context.Context, fileSize int64, isYielding *atomic.Bool, transfer func(ctx context.Context, index int64) error) error {
 	partCount := countSegments(fileSize)
 	if partCount == 1 {
 		return transfer(ctx, 0)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
-	for range min(partWindow, partCount) {
+	for worker := range min(partWindow, partCount) {
 		group.Go(func() error {
-			for index := nextIndex.Add(1) - 1; index < partCount; index = nextIndex.Add(1) - 1 {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := transfer(ctx, index); err != nil {
+			for ctx.Err() == nil {
+				if worker > 0 && isYielding != nil && isYielding.Load() && nextIndex.Load() < partCount {
+					syncutil.Sleep(ctx, targetCheckInterval)
+				} else if index := nextIndex.Add(1) - 1; index >= partCount {
+					return nil
+				} else if err := transfer(ctx, index); err != nil {
 					return err
 				}
 			}
-			return nil
+			return ctx.Err()
 		})
 	}
 	return group.Wait()
@@ -160,12 +163,13 @@ func (w *copyWriter) checkSynced() error {
 func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) error {
 	writer := newCopyWriter(target.peer, s.volumeID, target.placement, s.file)
 	target.expectProgress(writeStallTimeout)
-	err := transferParts(ctx, s.sealer.upload.Size, func(ctx context.Context, index int64) error {
+	err := transferParts(ctx, s.sealer.upload.Size, &target.isYielding, func(ctx context.Context, index int64) error {
 		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
 			if err := writer.appendPart(ctx, index, part); err != nil {
 				return err
 			}
 			target.expectProgress(writeStallTimeout)
+			target.writtenPartCount.Add(1)
 			s.gateway.metrics.writtenBytes.Add(float64(len(part.data)))
 			return nil
 		})
@@ -181,7 +185,7 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 	expected := target.peer.estimateFetch(time.Now(), min(s.file.SealedSize, partWindow*wire.PartSize)).duration
 	stallTimeout := writeStallTimeout + 2*expected
 	target.expectProgress(stallTimeout)
-	return transferParts(ctx, s.sealer.upload.Size, func(ctx context.Context, index int64) error {
+	return transferParts(ctx, s.sealer.upload.Size, nil, func(ctx context.Context, index int64) error {
 		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
 			request := &wire.ReadRequest{VolumeId: s.volumeID, FileId: s.file.FileId, Offset: index * wire.PartSize, Length: int64(len(part.data))}
 			target.peer.addOutstandingBytes(request.Length)

@@ -141,3 +141,47 @@ func TestCancelledUploadLeavesSharedAppendRunning(t *testing.T) {
 		g.uploadMemory.release(uploadMemoryBytes)
 	})
 }
+
+func TestLargeUploadFavorsTheLeadingTargets(t *testing.T) {
+	const partCount, partDuration = 24, 47 * time.Millisecond
+	for name, test := range map[string]struct {
+		// getLink returns the index of the link on which a peer receives parts, and the duration of one.
+		getLink     func(peerIndex int) (int, time.Duration)
+		maxDuration time.Duration
+	}{
+		// Equal shares take the time of 8 copies. Windows of 3 for 3 leaders and 1 for the others take that of 14/3,
+		// after about two rounds of equal shares.
+		"shared link":    {func(int) (int, time.Duration) { return 0, partDuration }, 6 * partCount * partDuration},
+		"separate links": {func(index int) (int, time.Duration) { return index, partDuration * time.Duration(mockTarget-index) }, 3*partCount*partDuration + targetCheckInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, mockTarget, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				links := make([]chan struct{}, mockTarget)
+				for index, peer := range c.peers {
+					peer.latency.Store(int64(1+index) * int64(time.Microsecond)) // It fixes the order of the peers' parts.
+					links[index] = make(chan struct{}, 1)
+					linkIndex, duration := test.getLink(index)
+					wire.Append.HandleWithPayload(peer.mux, func(ctx context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+						links[linkIndex] <- struct{}{}
+						time.Sleep(duration)
+						<-links[linkIndex]
+						return peer.handleAppend(ctx, request, payload)
+					})
+				}
+				file, startedAt := c.generateFile(1, partCount*segmentBytes), time.Now()
+				expectStore(t, g, file, true)
+				elapsed := time.Since(startedAt)
+				t.Logf("acknowledged after %v", elapsed)
+				if elapsed > test.maxDuration {
+					t.Errorf("the upload took %v; expected at most %v", elapsed, test.maxDuration)
+				}
+				time.Sleep(mockTarget * partCount * partDuration)
+				for _, peer := range c.peers {
+					if peer.getCopy(file.id) == nil {
+						t.Errorf("peer %d has no copy", peer.id)
+					}
+				}
+			})
+		})
+	}
+}
