@@ -81,15 +81,27 @@ CPU µs per 16 KiB GET on 2 server cores, as median and quartiles of 20 alternat
 
 Verifying a signature then went from 3.9–5.2 µs and 1,384 bytes of garbage to 3.0–3.6 µs and 376.
 
-Three ideas for uncached names were dropped. In these runs the machine was slower, and S3 cost 95 µs more than the HTTP API:
+With caches off, a read by name still costs 40 to 80 µs more than one by hash, because a batch holds few names. The ways to enlarge it were dropped:
 
-| Idea | CPU µs per read, all processes |
+| Idea | CPU µs per read, all processes, in 70 slices |
 | --- | --- |
-| Holding a batch for up to 2 ms while reads are fetching | 289 and 299, for two thresholds, against 286 |
-| One call for all of a coordinator's shards, bounded by putting every name in one shard | 291 against 323; the HTTP API varied from 207 to 227 in that run |
-| Also trusting the lease instead of a read index, bounded by removing it | 285. With three replicas it would save a round of heartbeats too; that was not measured. |
+| One batch per shard (chosen) | 184 (168–203) |
+| One batch for all of a coordinator's shards, falling back to the former (commit e2fd7b1) | 181 (156–196) |
+| That, held for up to 2 ms while reads are fetching | 174 (151–185) |
+| That without the hold, and without a read index, as a bound on trusting the lease instead | 164 (152–180) |
 
-Together the last two would save about a tenth, for a second lookup path with a fallback.
+Putting every name in one shard had promised 10% for the second row, which was the wrong guess: each shard still needs its own goroutine and turn of the Raft loop.
+Holding a single shard's batches gained nothing (289 and 299 against 286, on a slower machine). Trusting the lease would also save a round of heartbeats where a
+shard has three replicas, which was not measured. It needs a second lookup path, and helps only the first read of a name when caches are on.
+
+### Against SeaweedFS and MinIO
+
+Two runs of `holdfast-lab throughput --workloads get-small --small-files 640 --duration 2s` on 2 server cores, in reads/s:
+
+| Holdfast S3 | Rival | Ratio | Target |
+| --- | --- | --- | --- |
+| Cached: 29,230 and 29,560 | SeaweedFS's volume servers: 10,410 and 10,000 | 2.8 and 3.0 | 2 |
+| Uncached: 3,760 and 5,420 | MinIO: 3,210 and 4,010 | 1.2 and 1.4 | 3, missed |
 
 ## Writes
 

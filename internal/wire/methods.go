@@ -90,8 +90,6 @@ var (
 	GetNames   = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
 	ScanNames  = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
 	WatchNames = link.Method[WatchNamesRequest, WatchNamesResponse]{ID: 153, Name: "WatchNames"}
-	// GetNamesBatch does not redirect.
-	GetNamesBatch = link.Method[GetNamesBatchRequest, GetNamesBatchResponse]{ID: 154, Name: "GetNamesBatch"}
 )
 
 // Methods that the dashboard calls: two on any coordinator, one on a shard's leader, and one on a gateway.

@@ -1432,96 +1432,6 @@ func (x *GetNamesResponse) GetCursor() *NameCursor {
 	return nil
 }
 
-// GetNamesBatchRequest has reads of the shards that one coordinator is presumed to lead.
-type GetNamesBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reads         []*GetNamesRequest     `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetNamesBatchRequest) Reset() {
-	*x = GetNamesBatchRequest{}
-	mi := &file_wire_names_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetNamesBatchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetNamesBatchRequest) ProtoMessage() {}
-
-func (x *GetNamesBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetNamesBatchRequest.ProtoReflect.Descriptor instead.
-func (*GetNamesBatchRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *GetNamesBatchRequest) GetReads() []*GetNamesRequest {
-	if x != nil {
-		return x.Reads
-	}
-	return nil
-}
-
-type GetNamesBatchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each read. That of a failed read has no values.
-	Results       []*GetNamesResponse `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetNamesBatchResponse) Reset() {
-	*x = GetNamesBatchResponse{}
-	mi := &file_wire_names_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetNamesBatchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetNamesBatchResponse) ProtoMessage() {}
-
-func (x *GetNamesBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetNamesBatchResponse.ProtoReflect.Descriptor instead.
-func (*GetNamesBatchResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *GetNamesBatchResponse) GetResults() []*GetNamesResponse {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
 // ScanNamesRequest lists the keys with a prefix from the shard's current state, in ascending order.
 type ScanNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1539,7 +1449,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1461,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1474,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -1613,7 +1523,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1535,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1548,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -1674,7 +1584,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1596,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1609,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NameCursor) GetTermId() uint64 {
@@ -1732,7 +1642,7 @@ type WatchNamesRequest struct {
 
 func (x *WatchNamesRequest) Reset() {
 	*x = WatchNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1654,7 @@ func (x *WatchNamesRequest) String() string {
 func (*WatchNamesRequest) ProtoMessage() {}
 
 func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1667,7 @@ func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchNamesRequest) GetShard() uint32 {
@@ -1803,7 +1713,7 @@ type WatchNamesResponse struct {
 
 func (x *WatchNamesResponse) Reset() {
 	*x = WatchNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1725,7 @@ func (x *WatchNamesResponse) String() string {
 func (*WatchNamesResponse) ProtoMessage() {}
 
 func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1738,7 @@ func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchNamesResponse) GetCursor() *NameCursor {
@@ -1869,7 +1779,7 @@ type RevokedName struct {
 
 func (x *RevokedName) Reset() {
 	*x = RevokedName{}
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1791,7 @@ func (x *RevokedName) String() string {
 func (*RevokedName) ProtoMessage() {}
 
 func (x *RevokedName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1804,7 @@ func (x *RevokedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
 func (*RevokedName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokedName) GetBucket() string {
@@ -2034,11 +1944,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"]\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\"L\n" +
-	"\x14GetNamesBatchRequest\x124\n" +
-	"\x05reads\x18\x01 \x03(\v2\x1e.holdfast.wire.GetNamesRequestR\x05reads\"R\n" +
-	"\x15GetNamesBatchResponse\x129\n" +
-	"\aresults\x18\x01 \x03(\v2\x1f.holdfast.wire.GetNamesResponseR\aresults\"\x8a\x01\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\"\x8a\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
@@ -2089,36 +1995,34 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_names_proto_goTypes = []any{
-	(NameTable)(0),                // 0: holdfast.wire.NameTable
-	(BucketRecord_State)(0),       // 1: holdfast.wire.BucketRecord.State
-	(ChangeName_Kind)(0),          // 2: holdfast.wire.ChangeName.Kind
-	(NameResult_Status)(0),        // 3: holdfast.wire.NameResult.Status
-	(*BucketRecord)(nil),          // 4: holdfast.wire.BucketRecord
-	(*ObjectRecord)(nil),          // 5: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),          // 6: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),        // 7: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),       // 8: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),         // 9: holdfast.wire.FileReference
-	(*NameCommand)(nil),           // 10: holdfast.wire.NameCommand
-	(*SetBucket)(nil),             // 11: holdfast.wire.SetBucket
-	(*ChangeName)(nil),            // 12: holdfast.wire.ChangeName
-	(*NameCondition)(nil),         // 13: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),       // 14: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),      // 15: holdfast.wire.SettleReferences
-	(*NameResult)(nil),            // 16: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),      // 17: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),       // 18: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),      // 19: holdfast.wire.GetNamesResponse
-	(*GetNamesBatchRequest)(nil),  // 20: holdfast.wire.GetNamesBatchRequest
-	(*GetNamesBatchResponse)(nil), // 21: holdfast.wire.GetNamesBatchResponse
-	(*ScanNamesRequest)(nil),      // 22: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),     // 23: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),            // 24: holdfast.wire.NameCursor
-	(*WatchNamesRequest)(nil),     // 25: holdfast.wire.WatchNamesRequest
-	(*WatchNamesResponse)(nil),    // 26: holdfast.wire.WatchNamesResponse
-	(*RevokedName)(nil),           // 27: holdfast.wire.RevokedName
+	(NameTable)(0),             // 0: holdfast.wire.NameTable
+	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
+	(ChangeName_Kind)(0),       // 2: holdfast.wire.ChangeName.Kind
+	(NameResult_Status)(0),     // 3: holdfast.wire.NameResult.Status
+	(*BucketRecord)(nil),       // 4: holdfast.wire.BucketRecord
+	(*ObjectRecord)(nil),       // 5: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),       // 6: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),     // 7: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),    // 8: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),      // 9: holdfast.wire.FileReference
+	(*NameCommand)(nil),        // 10: holdfast.wire.NameCommand
+	(*SetBucket)(nil),          // 11: holdfast.wire.SetBucket
+	(*ChangeName)(nil),         // 12: holdfast.wire.ChangeName
+	(*NameCondition)(nil),      // 13: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),    // 14: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),   // 15: holdfast.wire.SettleReferences
+	(*NameResult)(nil),         // 16: holdfast.wire.NameResult
+	(*ApplyNameRequest)(nil),   // 17: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),    // 18: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),   // 19: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),   // 20: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),  // 21: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),         // 22: holdfast.wire.NameCursor
+	(*WatchNamesRequest)(nil),  // 23: holdfast.wire.WatchNamesRequest
+	(*WatchNamesResponse)(nil), // 24: holdfast.wire.WatchNamesResponse
+	(*RevokedName)(nil),        // 25: holdfast.wire.RevokedName
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -2144,17 +2048,15 @@ var file_wire_names_proto_depIdxs = []int32{
 	4,  // 20: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
 	9,  // 21: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
 	10, // 22: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	24, // 23: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	18, // 24: holdfast.wire.GetNamesBatchRequest.reads:type_name -> holdfast.wire.GetNamesRequest
-	19, // 25: holdfast.wire.GetNamesBatchResponse.results:type_name -> holdfast.wire.GetNamesResponse
-	24, // 26: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	24, // 27: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	27, // 28: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 23: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 24: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 25: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	25, // 26: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2175,7 +2077,7 @@ func file_wire_names_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
