@@ -16,7 +16,7 @@ func PresignRead(endpoint *url.URL, name names.Name, credential *auth.Credential
 	// The signature covers the Host header, which a browser sends in lower case and without a default port.
 	host := strings.TrimSuffix(strings.ToLower(endpoint.Host), map[string]string{"http": ":80", "https": ":443"}[endpoint.Scheme])
 	timestamp := now.UTC().Format(timestampLayout)
-	s := &signature{scope: timestamp[:8] + "/us-east-1/s3/aws4_request", signedHeaders: "host", payloadHash: unsignedPayload}
+	s := &signature{timestamp: timestamp, scope: timestamp[:8] + "/us-east-1/s3/aws4_request", signedHeaders: "host", payloadHash: unsignedPayload}
 	query := url.Values{
 		"X-Amz-Algorithm": {signingAlgorithm}, "X-Amz-Credential": {credential.AccessKey + "/" + s.scope}, "X-Amz-Date": {timestamp},
 		"X-Amz-Expires": {strconv.Itoa(int(lifetime.Seconds()))}, "X-Amz-SignedHeaders": {s.signedHeaders},
