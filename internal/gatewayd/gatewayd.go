@@ -23,6 +23,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/ballast"
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/hub"
@@ -109,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer httpListener.Close()
 
+	fdtable.Reserve()
 	defer ballast.Reserve()()
 	authority := identity.NewAuthority(config.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
@@ -64,6 +65,7 @@ func NewGenerator(options Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	fdtable.Reserve()
 	g := &Generator{options: options, content: content, violations: Violations{CountByKind: map[string]int64{}, Examples: []string{}}}
 	g.ranking.random = rand.New(rand.NewPCG(options.getSliceSeed(), streamRanking))
 	for _, baseURL := range options.Gateways {
