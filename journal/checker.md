@@ -51,6 +51,10 @@ A reader who had written none of them planted a bug, or scripted a history, that
 The first planted bug for listings dropped a shard's error, and was not caught in 24 partitions. It never ran: a listing waits 10 s for
 a shard, and partitions last at most 8 s. The planted bug now gives up after 0.3 s as well.
 
+A name cache that ignored its lease was not caught either. At a gateway that was cut off, every worker blocked on a write or an uncached
+name. Separate readers of the name that the gateway last found did not help, because the content needs a peer. Reading only that name's
+metadata gave 2 violations in 60 s of partitions.
+
 ## Throughput
 
 With one pool of readers, reads of absent files blocked every reader while the catalog was down: ten seeds gave 579,000

@@ -3,10 +3,12 @@ package check
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -97,26 +99,56 @@ func (w *Workload) sendNameRequest(random *rand.Rand, gatewayIndex int) int {
 	case draw < 65:
 		keyIndex = random.Int64N(keyCount)
 	}
-	return w.sendNameOperation(operation, keyIndex, gatewayIndex)
+	status := w.sendNameOperation(operation, keyIndex, gatewayIndex)
+	if operation.Method == MethodGet && isSuccess(status) {
+		w.lastReadKeyIndexes[gatewayIndex].Store(keyIndex)
+	}
+	return status
+}
+
+// repeatNameRead reads the metadata of the name that the gateway has most probably cached. Other requests by name block
+// or need a peer at a gateway that is cut off, so only these can show that it answers from an outdated cache.
+func (w *Workload) repeatNameRead(_ *rand.Rand, gatewayIndex int) int {
+	if w.keyCount.Load() == 0 {
+		return statusNotSent
+	}
+	return w.sendNameOperation(NameOperation{Method: MethodHead}, w.lastReadKeyIndexes[gatewayIndex].Load(), gatewayIndex)
 }
 
 func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, gatewayIndex int) int {
 	method := map[Method]string{MethodPut: http.MethodPut, MethodDelete: http.MethodDelete, MethodGet: http.MethodGet}[operation.Method]
+	resource := "/objects/"
+	if operation.Method == MethodHead {
+		method, resource = http.MethodGet, "/metadata/"
+	}
 	if operation.Method == MethodPut {
 		w.valuesByEntityTag.Store(computeEntityTag([]byte(operation.Value)), operation.Value)
 	}
 	operation.Key, operation.Start = w.formatKey(keyIndex), getTime()
-	response, answer, err := w.sendHTTPRequest(method, w.getBucketURL(gatewayIndex)+"/objects/"+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // sendHTTPRequest closes it.
+	response, answer, err := w.sendHTTPRequest(method, w.getBucketURL(gatewayIndex)+resource+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // sendHTTPRequest closes it.
 	if operation.End = getTime(); response == nil && isDialError(err) {
 		return statusNotSent
 	}
 	if err == nil {
 		if operation.Status = response.StatusCode; operation.Method == MethodGet && isSuccess(operation.Status) {
 			operation.Value = w.decodeValue(answer)
+		} else if operation.Method == MethodHead && isSuccess(operation.Status) {
+			operation.Value = w.decodeMetadata(answer)
 		}
 	}
 	w.recordNameOperation(operation)
 	return operation.Status
+}
+
+// decodeMetadata returns the value that has the object's ETag, or else the answer, which no put has written.
+func (w *Workload) decodeMetadata(answer []byte) string {
+	var object struct{ ETag string }
+	if json.Unmarshal(answer, &object) == nil {
+		if value, ok := w.valuesByEntityTag.Load(strconv.Quote(object.ETag)); ok {
+			return value.(string)
+		}
+	}
+	return fmt.Sprintf("metadata %.300q", answer)
 }
 
 // registerModel is one key. The bucket exists throughout, so a change is never answered with 404.

@@ -90,6 +90,9 @@ var plantedBugs = []struct {
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
 		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
+	{"NameCacheOutlivesLease", RuleNameOrder, 6, "partition:gateway", []SourceEdit{
+		{"internal/names/cache.go", "!entry.lease.IsValid() ||", ""},
+	}},
 	{"PageRepeatsKey", RuleListing, 5, "kill:peers", []SourceEdit{
 		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
 	}},
@@ -139,6 +142,10 @@ func TestPlantedBugs(t *testing.T) {
 			options := NewDefaultOptions()
 			options.FirstSeed, options.Scenarios, options.UsesLoopDisks = bug.seed, []string{bug.scenario}, strings.HasPrefix(bug.scenario, faultPowerLoss)
 			options.Duration, options.ConvergenceTimeout, options.ReadRate, options.WriteRate = 25*time.Second, 10*time.Second, 500, 100
+			if bug.scenario == faultPartition+":"+targetGateway {
+				// A partition must outlast a lease, and cut off a gateway with a cached name.
+				options.Duration = 60 * time.Second
+			}
 			if strings.HasSuffix(bug.scenario, targetLeaderLink) {
 				// Only a partition that outlasts the connection, and ends with a retransmission delay, makes a duplicate.
 				options.Duration = 90 * time.Second

@@ -59,9 +59,11 @@ type Workload struct {
 	// keyCount is the number of names in use. It is zero until their bucket exists.
 	keyCount  atomic.Int64
 	s3Clients []*s3.Client
+	// lastReadKeyIndexes has, for each gateway, the key that it last found.
+	lastReadKeyIndexes []atomic.Int64
 	// largePart is random content of the least size that a part before the last may have.
 	largePart []byte
-	// valuesByEntityTag has every value that was sent for a name, because listings show only ETags.
+	// valuesByEntityTag has every value that was sent for a name, because listings and metadata show only ETags.
 	valuesByEntityTag sync.Map
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
@@ -87,6 +89,7 @@ func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
 	for _, endpoint := range options.S3.Endpoints {
 		w.s3Clients = append(w.s3Clients, w.newS3Client(endpoint))
 	}
+	w.lastReadKeyIndexes = make([]atomic.Int64, len(options.Gateways))
 	w.largePart = make([]byte, largePartBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.largePart) // It never fails.
 	recorder.record(func(h *History) { h.Gateways = w.gatewayNames })
@@ -171,6 +174,7 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.sendNameRequest)
+	startWorkers(writersPerGateway/4, w.options.WriteRate/2, w.repeatNameRead)
 	if len(w.s3Clients) > 0 {
 		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
 	}
