@@ -62,8 +62,8 @@ than before. HTTP/2, which browsers choose over TLS, gains nothing and was not m
 
 The wrong guess was that deadlines are expensive. They are cheap in both servers; the goroutine, the allocations and the copies are not.
 
-The differential fuzz test against `net/http` found one difference at once: one stray byte before the connection's end got a 400
-instead of silence. It found no other in 50,000 inputs.
+A differential fuzz test against `net/http` found two differences, both fixed. One stray byte before the connection's end got a 400 instead of
+silence, and `Connection: close x` kept the connection open, because `net/http` has two parsers for that header. It then found none in 430,000 inputs.
 
 ## What remains
 

@@ -17,6 +17,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -127,5 +129,6 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 // isPlainRead reports whether a request needs nothing from the server but its response.
 func isPlainRead(request *http.Request) bool {
 	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Proto == "HTTP/1.1" &&
-		request.ContentLength == 0 && !request.Close && request.Header["Expect"] == nil
+		request.ContentLength == 0 && request.Header["Expect"] == nil &&
+		!slices.ContainsFunc(request.Header["Connection"], func(value string) bool { return !strings.EqualFold(value, "keep-alive") })
 }

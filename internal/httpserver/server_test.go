@@ -197,6 +197,7 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 		"Host: a\r\n", "", "Host:\r\n", "Host: a b\r\n", "Host: a\r\nHost: b\r\n", "Host: a\n", "host: a\r\nX: 1\r\n 2\r\nx: 3\r\n", "Host: a\r\nX: \x01\r\n",
 		"Host: a\r\nContent-Length : 5\r\n", "Host: a\r\nContent-Length: 0\r\n", "Host: a\r\nContent-Length: 5\r\nContent-Length: 0\r\n",
 		"Host: a\r\nTransfer-Encoding: gzip\r\n", "Host: a\r\nExpect: other\r\n", "Host: a\r\nConnection: close\r\n",
+		"Host: a\r\nConnection: close x\r\n", "Host: a\r\nConnection: Keep-Alive\r\n",
 	} {
 		f.Add("GET /a%20b HTTP/1.1\r\n" + fields + "\r\nHEAD / HTTP/1.0\r\n\r\n")
 	}
