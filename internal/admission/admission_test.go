@@ -93,7 +93,7 @@ func TestOldBacklogAdmitsNewestAndRefusesAtDeadline(t *testing.T) {
 		f.startRequests(f.t.Context(), 1, 1, 2, 3)
 		f.returnMarker(1)
 		f.expectState(3, 3)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		f.expectState(2, 3)
 		f.expectError(0, ErrDeadline)
 		f.returnMarker(2)
@@ -161,7 +161,7 @@ func TestGoodputStaysAtCapacityAndRecovers(t *testing.T) {
 		}
 		queue := NewQueue(Config{Window: 16, MaxWaiting: 4096, LIFODelay: testLIFODelay, AwaitMarker: func() {
 			// Like the poller, the marker comes after the goroutines that are already runnable.
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			runOnProcessor(0)
 		}})
 		random := rand.New(rand.NewPCG(1, 1))

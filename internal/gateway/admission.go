@@ -19,6 +19,8 @@ const (
 	maxWaitingReads    = 16384
 	lifoDelay          = 250 * time.Millisecond
 
+	// Saturated uplinks raise the tail latency, but most fetches stay quick and must not be refused early.
+	maxFetchAllowance = 100 * time.Millisecond
 	// Another gateway that asks for a segment fetches it from the peers after a refusal, and needs time for that.
 	maxSegmentWait = 100 * time.Millisecond
 
@@ -55,7 +57,7 @@ func newAdmissionControl() (admissionControl, error) {
 func (g *Gateway) admitResponse(ctx context.Context, shared *response) error {
 	// A long response is charged for the segments that it fetches at once. Its own window paces the others.
 	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/bytesPerCost)
-	kind, maxWait := "read", min(computeReadDeadline(shared.key.length)-g.scheduler.getTailLatency(), maxRequestDeadline)
+	kind, maxWait := "read", min(computeReadDeadline(shared.key.length)-min(g.scheduler.getTailLatency(), maxFetchAllowance), maxRequestDeadline)
 	if shared.key.origin == originGateway {
 		kind, maxWait = "segment", maxSegmentWait
 	}

@@ -1,0 +1,105 @@
+# Overload
+
+## Problem
+
+[The main job](../docs/main-job.md) missed no read on a quiet host, and 12 to 23% of an hour's reads when CPU was short.
+[Overload](../docs/overload.md) describes the result. All runs used real processes on 32-vCPU AMD EPYC virtual machines.
+
+- *Full scale* is the main job's command with `GOMAXPROCS=8`, `--hours 3` unless stated, and `taskset` to the given number of cores.
+  The machine was otherwise idle, but its host withheld up to 2 cores in some runs.
+- *Small scale* is 200 peers, 5,000 files, caches of 4 MiB and `--uplink-scale 2` for 10 s on 6 cores of a busy machine.
+  Equal runs there differed by a quarter.
+
+Each figure is one run. Goodput counts reads that were correct and in time. The read path changed between the series, so
+compare only within a column or a row.
+
+## What a backlog costs
+
+Small scale, before admission control:
+
+| Offered reads/s | Goodput | Late | Gateway, peer, coordinator and generator, µs per timely read | Largest gateway | Lookup hedges |
+| --- | --- | --- | --- | --- | --- |
+| 12,000 | 11,981 | 0 | 195, 108, 72, 65 | 158 MB | 616 |
+| 18,000 | 14,874 | 12,861 | 175, 68, 40, 81 | 442 MB | 11,302 |
+| 30,000 | 14,226 | 24,706 | 179, 74, 42, 82 | 652 MB | 12,302 |
+
+We expected a small read to cost more under backlog. It costs less, because requests coalesce and peers wake less often.
+Probes and fetch hedges stayed under 3% of the fetches, and the benchmark already limited `GOMAXPROCS`. The real causes were:
+
+1. The backlog sat in Go's run queues and in the poller's ready list. A cache hit waited as long as a miss, and reads finished late.
+2. Lookups were hedged after a fixed 30 ms, which the gateway's own queues exceeded. With an adaptive delay there were 300 to 1,300 hedges.
+3. Large reads and uploads do collapse; see below.
+4. A short delay makes the generator open thousands of connections, which costs both sides CPU and memory.
+
+## Designs for reads
+
+Commit `11bc64d` has all of them behind `HOLDFAST_ADMISSION`. Full-scale goodput at 40,000 reads/s; windows are per processor.
+
+| Design | 12 cores | 12 cores, `acdaa1a` | 10 cores, `86228a4` |
+| --- | --- | --- | --- |
+| None | 27,548 | 24,128 | 19,100 |
+| Concurrency limit of 128, FIFO | 26,172 | | |
+| Paced by the poller, window 64, FIFO | 29,759 | | |
+| Paced, window 128, LIFO after 50 ms | | 26,082 | |
+| Paced, window 32, LIFO after 50 or 100 ms | 32,144 | 31,869 | |
+| Paced, window 32, LIFO after 250 ms | | 30,446 | 24,580 |
+| Paced, window 16, LIFO after 250 ms | | | 25,799 |
+| **Paced, window 8, LIFO after 250 ms** | | | 27,990 |
+
+On 10 cores the largest gateway had 870 MB without admission and 601 MB with it. A concurrency limit must cover the peers'
+latency, so it is too large to keep the run queues short. An early switch to LIFO gains a little in a lasting overload, but
+refuses reads that FIFO would finish after a burst, so we kept 250 ms. A small window may add latency near capacity: on
+16 cores one run with window 32 had a p99 of 43 ms in its first hour, and runs with window 8 had 55 ms or more.
+
+| Small scale | Without admission | With |
+| --- | --- | --- |
+| Files of 1.5 MB, 80 ms peer delay, no cache, 1,800 reads/s: goodput | 592, 536 | 1,086, 1,115 |
+| The same: stall hedges | 10,114, 7,247 | 81, 42 |
+| The same: largest gateway, MB | 1,635, 1,801 | 1,140, 1,068 |
+| One of two gateways stopped for 1 s at 12,000 reads/s: misses, all in that 5 s period (window 16) | 4,712 | 4,361 |
+
+What failed:
+
+- Admission before the table of shared responses cut coalesced reads from 22,000 to 3,000–8,000, and goodput by a fifth or more.
+- Admitting large reads first after 1 s, instead of one timer for each read, left 17,650 late reads against 3,972.
+- A cost of 1 per 64 KiB charged a 1.5 MB read 24 times a small one; its CPU time is about 8 times. Goodput was 766 of 1,200 offered,
+  against 1,194 without admission, in one noisy pair.
+- With `--zipf 0 --gateway-cache-bytes 0` on 32 cores admission gains nothing: 32,951 to 39,250 in three runs, and 38,988 in one without it.
+  Goodput followed the CPU that the host withheld. Reads were refused although the gateways averaged half of their processors;
+  we did not find out why.
+
+## Designs for uploads
+
+Small scale, 2,500 uploads/s and 1,000 reads/s.
+
+| Design | Uploads acknowledged of 24,928 | Duration with the audit | Upload p99 | Reads missed | Largest gateway |
+| --- | --- | --- | --- | --- | --- |
+| None | 14,785 | 48 s | 27.7 s | 73% | 1,124 MB |
+| Paced by the poller | 12,708 | 17 s | 3.6 s | 16% | 461 MB |
+| Paced, and 1,024 slots | 11,958 | 17 s | 3.5 s | 11% | 476 MB |
+| 256 slots, refusal after 1 s | 10,729 | 17 s | 2.4 s | 2.1% | 351 MB |
+| **256 slots that expire, 2,048 waiting** (a later commit) | 16,463 | 18 s | 2.7 s | 3.1% | 391 MB |
+
+Most of an upload's cost is on peers and coordinators, which the gateway's poller does not see.
+
+## Connections
+
+Near capacity, nearly all misses are in the first hour, while the caches fill and the generator's connections grow from 2,000 to 8,000.
+Samples of its descriptor count often read exactly 1,024, 2,048, 4,096 or 8,192: Linux blocks a process's accepts and dials while
+it doubles the descriptor table. Gateways and the generator now size the table at start-up. On 16 cores with `--hours 2`, two runs
+with that change missed nothing, and one of three without it missed 8,502 reads. Later runs show that it does not remove the
+first hour's misses. Opening all 8,000 connections beforehand also missed nothing in one run, but would remove work from the benchmark.
+
+## The generator
+
+A parser for plain response heads, one poller operation for each exchange, and LIFO reuse of goroutines lowered its CPU time
+from 69, 73 and 68 µs per read to 64, 71 and 66 (small scale, alternating, not measured separately). That is far less than the profile
+suggested. Half of the rest is system calls. With 3 processors instead of 8 it used 1.8 cores instead of 2.2, but fell behind.
+
+## Result
+
+The worst hour's miss rate at full scale. The current version ran five hours, and includes the other changes to the read path since `ddcd745`.
+
+| Cores | `ddcd745` | Current |
+| --- | --- | --- |
+| 16 | 21%, 2.7% | 6.5%, 2.3%, 0; one miss after the first hour in all three |
