@@ -116,7 +116,7 @@ We reproduced that with 400 peers, 533 reads/s and uplinks from 1.7 kB/s. Our gu
 arrive in bursts that are far more than 25 ms apart. A peer is now probed only after the time in which it could have sent 2 KiB.
 That cut the probes from 9,412 to 578 in 7 s, but not the misses: 499 and 490 in the first three hours, about 3%.
 
-The cause remains open. At that scale a 64 KiB chunk stands for 24 MB, so files are not striped, and a small response can wait many
+[Uplink scheduling](uplink-scheduling.md) later found the cause. What we knew then: at that scale a 64 KiB chunk stands for 24 MB, so files are not striped, and a small response can wait many
 seconds behind a large one on the same uplink. Real files would be cut 366 times finer, but we have not shown that this removes the misses.
 
 ## An earlier comparison with the baseline, on a quieter host

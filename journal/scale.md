@@ -64,8 +64,8 @@ generators' own lag rose from 3 ms to 18 to 28 ms there, so they may be part of 
 
 With uplinks scaled exactly as the files, 30,000 peers and default gateways, the worst hour missed 10.5% of reads. A 30 s probe before
 the day had missed only 0.04%, which was misleading: queues took about 100 s to build. The rate did not fall when the online peers
-rose from 13,600 to 21,000, so the overload sustains itself. The cause was not profiled. A guess is that fetches and hedges which are
-already late keep slow holders' queues full; shedding them is untried.
+rose from 13,600 to 21,000, so the overload sustains itself. The cause was not profiled. A guess was that fetches and hedges which are
+already late keep slow holders' queues full; that was [wrong](uplink-scheduling.md#duplicates).
 
 Partitioned caches cut the fetches for each read from 0.53 to 0.34, and the worst hour to 0.000068. That run's build was 12 minutes newer.
 
