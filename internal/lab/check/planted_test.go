@@ -15,13 +15,13 @@ const moduleDirectory = "../../.."
 
 var runsPlantedBugs = flag.Bool("planted-bugs", false, "build holdfast with one bug per rule and require the checker to report it")
 
-// TestShortRun must pass on a loaded machine, so it has a long recovery time, and a seed whose peers cannot expire.
+// TestShortRun must pass on a loaded machine, so it has a long recovery time. Its seed selects a configuration with expiry.
 func TestShortRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for about 25 s")
 	}
 	options := NewDefaultOptions()
-	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 6, 10*time.Second, 300, 40
+	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 5, 10*time.Second, 300, 40
 	options.RecoveryTime, options.ConvergenceTimeout = 30*time.Second, 3*time.Minute
 	report := runBuild(t, options)
 	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
