@@ -16,6 +16,7 @@ func TestPackageBoundaries(t *testing.T) {
 		"cmd/holdfast":         {"internal/lab/", "internal/testutil", "internal/liveness/livenesstest"},
 		"internal/peer":        {"internal/catalog", "internal/consensus", "internal/gateway", "internal/hub", "internal/policy"},
 		"internal/gatewayd":    {"internal/catalog", "internal/consensus", "internal/pack", "internal/policy"},
+		"internal/s3api":       {"internal/httpapi"},
 		"internal/coordinator": {"internal/gateway", "internal/hub", "internal/pack"},
 		// The checker's rules must not share the implementation's logic, and the simulator starts no process.
 		"internal/lab/check":    {"internal/catalog", "internal/gateway", "internal/names", "internal/policy", "internal/shardleader"},

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
 // testTimeout only bounds a failing test.
@@ -83,10 +85,10 @@ func TestSlowStoreIsNotAStall(t *testing.T) {
 func TestProgressResetsUploadTimeout(t *testing.T) {
 	const stallTimeout, partCount = time.Second, 15
 	server := startServer(t, Config{Backend: &memoryBackend{}, StallTimeout: stallTimeout})
-	connection := server.sendHead("PUT", filesPath, writerToken, partCount*minProgressBytes)
+	connection := server.sendHead("PUT", filesPath, writerToken, partCount*httpbody.MinProgressBytes)
 	for range partCount {
 		time.Sleep(stallTimeout / 10)
-		fmt.Fprint(connection, strings.Repeat("x", minProgressBytes))
+		fmt.Fprint(connection, strings.Repeat("x", httpbody.MinProgressBytes))
 	}
 	expectStatus(t, connection, 201)
 }

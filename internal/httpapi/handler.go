@@ -16,12 +16,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
-const (
-	filesPath           = "/v1/files"
-	defaultStallTimeout = 30 * time.Second
-)
+const filesPath = "/v1/files"
 
 // Config configures a Handler.
 type Config struct {
@@ -86,7 +84,7 @@ type Handler struct {
 
 // NewHandler returns a Handler and registers its metrics.
 func NewHandler(config Config) *Handler {
-	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	config.StallTimeout = cmp.Or(config.StallTimeout, httpbody.DefaultStallTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
 	filePermission := permissionRead
@@ -119,7 +117,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	current := exchange{writer: writer, request: request}
 	if request.ContentLength != 0 {
-		h.limitUnreadBody(current)
+		httpbody.LimitUnreadBody(writer, request, h.config.StallTimeout)
 	}
 	status, metrics := 0, h.unroutedMetrics
 	operation, err := h.findOperation(&current)
@@ -167,7 +165,7 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 	}
 	if found.hasHash {
 		if !decodeHash(&current.sha256, hashText) {
-			return nil, newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", hashText)
+			return nil, newHashError(hashText)
 		}
 		current.hashText = strings.ToLower(hashText)
 	}
@@ -180,6 +178,10 @@ func decodeHash(hash *[32]byte, text string) bool {
 	}
 	_, err := hex.Decode(hash[:], []byte(text))
 	return err == nil
+}
+
+func newHashError(text string) error {
+	return newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", text)
 }
 
 func (h *Handler) authorizeRequest(request *http.Request, required permission) error {

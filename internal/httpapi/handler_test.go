@@ -13,12 +13,13 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestFileLifecycle(t *testing.T) {
 	server := startServer(t, Config{Backend: &memoryBackend{}})
-	for _, content := range []string{"", "<html>", strings.Repeat("x", 3*maxWriteBytes+1)} {
+	for _, content := range []string{"", "<html>", strings.Repeat("x", 3*httpbody.MaxWriteBytes+1)} {
 		hash := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 		path := filesPath + "/" + hash
 		server.send("GET", path, "", 404)
@@ -96,19 +97,6 @@ func TestRangesAndConditions(t *testing.T) {
 	server.send("HEAD", path, "", 304, "If-None-Match: "+tag)
 	server.expectHeaders(server.send("GET", emptyPath, "", 416, "Range: bytes=0-"), "Content-Range: bytes */0")
 	server.send("GET", emptyPath, "", 200, "Range: bytes=-1")
-}
-
-func FuzzSelectRange(f *testing.F) {
-	for _, header := range []string{"bytes=0-1", "bytes=-5", "bytes=5-,7-8", "bytes=9223372036854775807-9223372036854775807"} {
-		f.Add(header, uint64(10))
-	}
-	f.Fuzz(func(t *testing.T, header string, sizeBits uint64) {
-		size := int64(sizeBits >> 1)
-		selected, status := selectRange(header, size)
-		if status == http.StatusPartialContent && (selected.offset < 0 || selected.length < 1 || selected.length > size-selected.offset) {
-			t.Errorf("range %q of %d bytes is %+v", header, size, selected)
-		}
-	})
 }
 
 func TestRoutingErrors(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
 // clusterScrapeTimeout is short so that a gateway's own metrics stay available while coordinators are down.
@@ -65,7 +66,7 @@ func newMetricsHandler(config Config) http.Handler {
 }
 
 func (h *Handler) serveMetrics(current exchange) (int, error) {
-	h.newBodyWriter(current).extendDeadline(maxWriteBytes)
+	h.newBodyWriter(current).ExtendDeadline(httpbody.MaxWriteBytes)
 	h.metricsHandler.ServeHTTP(current.writer, current.request)
 	return http.StatusOK, nil
 }

@@ -6,15 +6,14 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -37,27 +36,27 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 		header.Set("Etag", entityTag)
 		return h.writeHeader(current.exchange, http.StatusNotModified), nil
 	}
-	selected, status := selectResponseRange(request.Header, getEffectiveRange(request, entityTag), object.Size)
+	selected, status := httpheader.SelectResponseRange(request.Header, getEffectiveRange(request, entityTag), object.Size)
 	if status == http.StatusRequestedRangeNotSatisfiable {
-		header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
+		header.Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
 		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the object has %d bytes", request.Header.Get("Range"), object.Size)
 	}
 	var body io.WriterTo
-	if request.Method == http.MethodGet && selected.length > 0 {
-		content, err := h.config.Names.Files.Read(request.Context(), [32]byte(object.Sha256), selected.offset, selected.length)
+	if request.Method == http.MethodGet && selected.Length > 0 {
+		content, err := h.config.Names.Files.Read(request.Context(), [32]byte(object.Sha256), selected.Offset, selected.Length)
 		if err != nil {
 			return 0, err
 		}
 		defer content.Close()
 		body = content
 	}
-	h.setFileHeaders(header, entityTag, selected.length)
+	h.setFileHeaders(header, entityTag, selected.Length)
 	setObjectHeaders(header, describeObject(current.name, object))
 	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
 		header.Set("Content-Encoding", encoding)
 	}
 	if status == http.StatusPartialContent {
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, object.Size))
+		header.Set("Content-Range", selected.FormatContentRange(object.Size))
 	}
 	if body == nil {
 		return h.writeHeader(current.exchange, status), nil
@@ -127,13 +126,16 @@ func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.O
 	var expectedHash [32]byte
 	hashText, isAttachment := cmp.Or(current.query.Get("attach"), request.Header.Get(client.SHA256Header)), current.query.Has("attach")
 	if (hashText != "" || isAttachment) && !decodeHash(&expectedHash, hashText) {
-		return nil, newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", hashText)
+		return nil, newHashError(hashText)
 	}
 	var received *names.Received
 	if isAttachment {
 		received, err = h.config.Names.Store.ReceiveStored(ctx, expectedHash)
 	} else {
-		received, err = h.receiveObject(current)
+		err = h.readBody(current.exchange, func(body io.Reader) (err error) {
+			received, err = h.config.Names.Store.Receive(ctx, body, request.ContentLength)
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -146,16 +148,6 @@ func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.O
 	return h.changeObject(ctx, current.name, received.SHA256[:], mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
 		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, condition)
 	})
-}
-
-func (h *Handler) receiveObject(current nameExchange) (*names.Received, error) {
-	body := &bodyReader{exchange: current.exchange, stallTimeout: h.config.StallTimeout}
-	received, err := h.config.Names.Store.Receive(current.request.Context(), body, current.request.ContentLength)
-	body.finish(err == nil)
-	if err != nil && errors.Is(body.err, os.ErrDeadlineExceeded) {
-		err = newError(http.StatusRequestTimeout, "request_timeout", "the body arrived slower than %d bytes per %v", minProgressBytes, h.config.StallTimeout)
-	}
-	return received, err
 }
 
 func parseAttributes(header http.Header) (attributes names.Attributes, err error) {

@@ -1,9 +1,10 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"strconv"
+
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 )
 
 // Header values that all responses share, to keep allocations off the cached-read path. They are never modified.
@@ -24,7 +25,7 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 	conditionStatus := evaluatePreconditions(request, entityTag)
 	rangeHeader := getEffectiveRange(request, entityTag)
 	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
-		return h.sendContent(current, entityTag, byteRange{0, -1}, "")
+		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
 	}
 	size, err := h.config.Backend.Stat(request.Context(), current.sha256)
 	if err != nil {
@@ -40,21 +41,20 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 		h.setFileHeaders(header, entityTag, size)
 		return h.writeHeader(current, http.StatusOK), nil
 	}
-	selected, status := selectResponseRange(request.Header, rangeHeader, size)
+	selected, status := httpheader.SelectResponseRange(request.Header, rangeHeader, size)
 	switch status {
 	case http.StatusRequestedRangeNotSatisfiable:
-		header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		header.Set("Content-Range", httpheader.FormatUnsatisfiedRange(size))
 		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
 	case http.StatusPartialContent:
-		contentRange := fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, size)
-		return h.sendContent(current, entityTag, selected, contentRange)
+		return h.sendContent(current, entityTag, selected, selected.FormatContentRange(size))
 	}
-	return h.sendContent(current, entityTag, byteRange{0, -1}, "")
+	return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
 }
 
 // sendContent answers 206 when contentRange is set, and otherwise 200.
-func (h *Handler) sendContent(current exchange, entityTag string, selected byteRange, contentRange string) (int, error) {
-	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.offset, selected.length)
+func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, contentRange string) (int, error) {
+	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.Offset, selected.Length)
 	if err != nil {
 		return 0, err
 	}

@@ -3,8 +3,8 @@ package httpapi
 import (
 	"encoding/hex"
 	"errors"
+	"io"
 	"net/http"
-	"os"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -17,15 +17,13 @@ func (h *Handler) serveUpload(current exchange) (int, error) {
 			"Content-Length is %d; expected at most %d", request.ContentLength, h.config.MaxFileBytes)
 	}
 	if request.Header["Content-Range"] != nil {
-		return 0, newError(http.StatusBadRequest, "invalid_request", "Content-Range is not supported in an upload; send the whole file")
+		return 0, newRequestError("Content-Range is not supported in an upload; send the whole file")
 	}
-	body := &bodyReader{exchange: current, stallTimeout: h.config.StallTimeout}
-	stored, err := h.config.Backend.Put(request.Context(), body, request.ContentLength)
-	body.finish(err == nil)
-	if errors.Is(body.err, os.ErrDeadlineExceeded) {
-		return 0, newError(http.StatusRequestTimeout, "request_timeout",
-			"the body arrived slower than %d bytes per %v", minProgressBytes, h.config.StallTimeout)
-	}
+	var stored StoredFile
+	err := h.readBody(current, func(body io.Reader) (err error) {
+		stored, err = h.config.Backend.Put(request.Context(), body, request.ContentLength)
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -22,7 +22,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -75,23 +75,33 @@ type exchange struct {
 	name    names.Name
 	// signature is nil for an anonymous request.
 	signature *signature
-	body      io.Reader
-	// finishBody, if not nil, is called before the response starts.
-	finishBody func()
+	// body is nil for a request without one.
+	body *httpbody.Reader
 	// status is zero until the response starts.
 	status int
 }
 
 func (e *exchange) setStatus(status int) {
-	if e.status = status; e.finishBody != nil {
-		e.finishBody()
+	if e.status = status; e.body != nil {
+		e.body.Finish(false)
 	}
+}
+
+func (e *exchange) getBodyReader() io.Reader {
+	if e.body == nil {
+		return http.NoBody
+	}
+	return e.body
+}
+
+func (e *exchange) newBodyWriter() httpbody.Writer {
+	return httpbody.NewWriter(e.writer, httpbody.DefaultStallTimeout)
 }
 
 // writeEmpty answers without a body.
 func (e *exchange) writeEmpty(status int) error {
 	e.setStatus(status)
-	httpapi.WriteHeader(e.writer, status)
+	e.newBodyWriter().WriteHeader(status)
 	return nil
 }
 
@@ -151,9 +161,10 @@ func (h *Handler) listOperations() []operation {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	e := &exchange{ctx: request.Context(), writer: writer, request: request, body: http.NoBody}
+	e := &exchange{ctx: request.Context(), writer: writer, request: request}
 	if request.ContentLength != 0 {
-		e.body, e.finishBody = httpapi.LimitRequestBody(writer, request)
+		httpbody.LimitUnreadBody(writer, request, httpbody.DefaultStallTimeout)
+		e.body = httpbody.NewReader(writer, request, httpbody.DefaultStallTimeout)
 	}
 	operationName := "unknown"
 	found, err := h.admitRequest(e, startTime)

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -126,7 +126,8 @@ func (h *Handler) sliceSource(e *exchange, source *names.Object, algorithm strin
 		return nil, err
 	}
 	rangeText := e.request.Header.Get("X-Amz-Copy-Source-Range")
-	offset, size, _ := httpapi.SelectRange(rangeText, source.Size)
+	selected, _ := httpheader.SelectRange(rangeText, source.Size)
+	offset, size := selected.Offset, selected.Length
 	if rangeText != "" && rangeText != fmt.Sprintf("bytes=%d-%d", offset, offset+size-1) {
 		return nil, newError(codeInvalidArgument, "x-amz-copy-source-range is %.100q; expected bytes=FIRST-LAST within %d bytes", rangeText, source.Size)
 	}

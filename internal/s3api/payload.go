@@ -63,7 +63,7 @@ type payload struct {
 // hasChecksums tells whether x-amz-checksum-* headers describe the body.
 func (e *exchange) openPayload(hasChecksums bool, requiredAlgorithm string) (*payload, error) {
 	header := e.request.Header
-	p := &payload{Reader: e.body, size: e.request.ContentLength, md5Text: header.Get("Content-Md5")}
+	p := &payload{Reader: e.getBodyReader(), size: e.request.ContentLength, md5Text: header.Get("Content-Md5")}
 	if err := p.decodeFraming(header, e.signature); err != nil {
 		return nil, err
 	}

@@ -2,14 +2,13 @@ package s3api
 
 import (
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -53,14 +52,14 @@ func evaluateConditions(header http.Header, prefix string, object *names.Object)
 		return 0, false
 	}
 	if values := header[prefix+"If-Match"]; values != nil {
-		if !httpapi.ContainsEntityTag(values, object.EntityTag, compare) {
+		if !httpheader.ContainsEntityTag(values, object.EntityTag, compare) {
 			return http.StatusPreconditionFailed
 		}
 	} else if date, ok := parseDate("If-Unmodified-Since"); ok && object.ModifiedMs/1000 > date {
 		return http.StatusPreconditionFailed
 	}
 	if values := header[prefix+"If-None-Match"]; values != nil {
-		if httpapi.ContainsEntityTag(values, object.EntityTag, compareWeak) {
+		if httpheader.ContainsEntityTag(values, object.EntityTag, compareWeak) {
 			return http.StatusNotModified
 		}
 	} else if date, ok := parseDate("If-Modified-Since"); ok && object.ModifiedMs/1000 <= date {
@@ -75,8 +74,8 @@ func newConditionError(object *names.Object) error {
 
 // selection is the part of an object that a response describes.
 type selection struct {
-	offset, length int64
-	status         int
+	httpheader.Range
+	status int
 }
 
 func (e *exchange) selectBytes(object *names.Object) (selected selection, err error) {
@@ -97,9 +96,9 @@ func (e *exchange) selectBytes(object *names.Object) (selected selection, err er
 	if validator := header.Get("If-Range"); validator != "" && validator != quoteEntityTag(object.EntityTag) {
 		rangeHeader = ""
 	}
-	selected.offset, selected.length, selected.status = httpapi.SelectResponseRange(header, rangeHeader, object.Size)
+	selected.Range, selected.status = httpheader.SelectResponseRange(header, rangeHeader, object.Size)
 	if selected.status == http.StatusRequestedRangeNotSatisfiable {
-		e.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
+		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
 		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)
 	}
 	return selected, nil
@@ -117,9 +116,9 @@ func (e *exchange) selectPart(object *names.Object) (selection, error) {
 	if partNumber > len(sizes) || (sizes[partNumber-1] == 0 && object.Size > 0) {
 		return selection{}, newError(codeInvalidPartNumber, "part %d is empty or absent; the object has %d parts", partNumber, len(sizes))
 	}
-	selected := selection{length: sizes[partNumber-1], status: http.StatusPartialContent}
+	selected := selection{httpheader.Range{Length: sizes[partNumber-1]}, http.StatusPartialContent}
 	for _, size := range sizes[:partNumber-1] {
-		selected.offset += size
+		selected.Offset += size
 	}
 	if object.Size == 0 {
 		selected.status = http.StatusOK
@@ -140,8 +139,8 @@ func (h *Handler) getObject(e *exchange) error {
 			return err
 		}
 		var content *gateway.Content
-		if e.request.Method == http.MethodGet && selected.length > 0 {
-			if content, err = h.Files.Read(e.ctx, [32]byte(object.Sha256), selected.offset, selected.length); err != nil {
+		if e.request.Method == http.MethodGet && selected.Length > 0 {
+			if content, err = h.Files.Read(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length); err != nil {
 				return err
 			}
 			defer content.Close()
@@ -153,7 +152,7 @@ func (h *Handler) getObject(e *exchange) error {
 		e.setStatus(selected.status)
 		e.writer.WriteHeader(selected.status)
 		// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
-		if _, err := content.WriteTo(httpapi.LimitResponseBody(e.writer)); err != nil {
+		if _, err := content.WriteTo(e.newBodyWriter()); err != nil {
 			h.Logger.Debug("S3 response body interrupted", "error", err)
 		}
 		return nil
@@ -178,7 +177,7 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 	}
 	values := []string{
 		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),
-		strconv.FormatInt(selected.length, 10), hex.EncodeToString(object.Sha256),
+		strconv.FormatInt(selected.Length, 10), hex.EncodeToString(object.Sha256),
 	}
 	header["Etag"], header["Last-Modified"], header["Content-Length"] = values[0:1:1], values[1:2:2], values[2:3:3]
 	header["X-Holdfast-Sha256"], header["Accept-Ranges"], header["X-Content-Type-Options"] = values[3:4:4], bytesValue, noSniffValue
@@ -186,12 +185,12 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 		header["Content-Security-Policy"] = sandboxValue
 	}
 	if selected.status == http.StatusPartialContent {
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, object.Size))
+		header.Set("Content-Range", selected.FormatContentRange(object.Size))
 	}
 	if len(object.PartSizes) > 0 && e.query.Has("partNumber") {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(object.PartSizes)))
 	}
-	if selected.length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+	if selected.Length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		setChecksumHeaders(header, object)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/httpapi"
 )
 
 const (
@@ -53,7 +51,7 @@ func (e *exchange) startXML(status int) {
 	header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniffValue, sandboxValue
 	e.setStatus(status)
 	e.writer.WriteHeader(status)
-	_, _ = io.WriteString(httpapi.LimitResponseBody(e.writer), xml.Header)
+	_, _ = io.WriteString(e.newBodyWriter(), xml.Header)
 }
 
 func (e *exchange) writeElement(name xml.Name, value any) {
@@ -61,7 +59,7 @@ func (e *exchange) writeElement(name xml.Name, value any) {
 	if err := xml.NewEncoder(&buffer).EncodeElement(value, xml.StartElement{Name: name}); err != nil {
 		panic(fmt.Sprintf("encode a response of type %T: %v", value, err))
 	}
-	_, _ = buffer.WriteTo(httpapi.LimitResponseBody(e.writer))
+	_, _ = buffer.WriteTo(e.newBodyWriter())
 }
 
 // writeXML answers 200 with value as the root element.
@@ -88,7 +86,7 @@ func (e *exchange) runWithKeepalive(run func() error) error {
 			if e.status == 0 {
 				e.startXML(http.StatusOK)
 			}
-			_, _ = io.WriteString(httpapi.LimitResponseBody(e.writer), " ")
+			_, _ = io.WriteString(e.newBodyWriter(), " ")
 			_ = http.NewResponseController(e.writer).Flush()
 		}
 	}()

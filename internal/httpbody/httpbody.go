@@ -1,0 +1,117 @@
+// Package httpbody enforces a minimum rate on the bodies of HTTP requests and responses, which have no overall timeout.
+// A client must transfer MinProgressBytes in each stall timeout.
+//
+// A Reader or Writer belongs to one request. Errors of setting a deadline are ignored: they occur only on a closed
+// connection, which the next read or write reports.
+package httpbody
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+const (
+	// DefaultStallTimeout makes the minimum rate 70 kbit/s.
+	DefaultStallTimeout = 30 * time.Second
+	// MinProgressBytes is how much of a body a client must transfer in each stall timeout.
+	MinProgressBytes = 256 << 10
+	// MaxWriteBytes is the most that one write deadline covers.
+	MaxWriteBytes = 4 * MinProgressBytes
+)
+
+// LimitUnreadBody prepares for a response that leaves the request's body unread. Before such a response, net/http
+// would wait without a timeout for the body, in order to reuse the connection. A Reader undoes both settings.
+func LimitUnreadBody(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(stallTimeout))
+	if request.ProtoMajor == 1 {
+		writer.Header().Set("Connection", "close")
+	}
+}
+
+// Reader fails when the client is slower than the minimum rate. Only time spent waiting for the client counts.
+type Reader struct {
+	writer       http.ResponseWriter
+	request      *http.Request
+	stallTimeout time.Duration
+	// waitTime and progressBytes are counted since the last multiple of MinProgressBytes.
+	waitTime      time.Duration
+	progressBytes int
+	err           error
+}
+
+// NewReader returns a reader of the request's body. Finish must be called before the response starts.
+func NewReader(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) *Reader {
+	return &Reader{writer: writer, request: request, stallTimeout: stallTimeout}
+}
+
+// Read implements io.Reader.
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	controller, startTime := http.NewResponseController(r.writer), time.Now()
+	_ = controller.SetReadDeadline(startTime.Add(r.stallTimeout - r.waitTime))
+	count, err := r.request.Body.Read(buffer)
+	r.err = err
+	r.waitTime += time.Since(startTime)
+	if r.progressBytes += count; r.progressBytes >= MinProgressBytes {
+		r.waitTime, r.progressBytes = 0, 0
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		// A deadline that expires between reads would cancel the request.
+		_ = controller.SetReadDeadline(time.Time{})
+	}
+	return count, err
+}
+
+// Finish keeps the connection open if the body was read to its end, and otherwise bounds the wait for the rest.
+// hasReceivedAll is for a caller that stops at Content-Length, without reading io.EOF.
+func (r *Reader) Finish(hasReceivedAll bool) {
+	if hasReceivedAll || errors.Is(r.err, io.EOF) {
+		r.writer.Header().Del("Connection")
+	}
+	if r.err == nil && r.request.ContentLength != 0 {
+		_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(r.stallTimeout))
+	}
+}
+
+// HasTimedOut reports whether a read failed because the client was slower than the minimum rate.
+func (r *Reader) HasTimedOut() bool { return errors.Is(r.err, os.ErrDeadlineExceeded) }
+
+// Writer fails when the client is slower than the minimum rate.
+type Writer struct {
+	writer       http.ResponseWriter
+	stallTimeout time.Duration
+}
+
+// NewWriter returns a writer of the response's body.
+func NewWriter(writer http.ResponseWriter, stallTimeout time.Duration) Writer {
+	return Writer{writer, stallTimeout}
+}
+
+// Write implements io.Writer.
+func (w Writer) Write(data []byte) (writtenBytes int, err error) {
+	for err == nil && writtenBytes < len(data) {
+		part := data[writtenBytes:min(len(data), writtenBytes+MaxWriteBytes)]
+		w.ExtendDeadline(len(part))
+		var count int
+		count, err = w.writer.Write(part)
+		writtenBytes += count
+	}
+	return writtenBytes, err
+}
+
+// ExtendDeadline allows the time that byteCount bytes take at the minimum rate.
+func (w Writer) ExtendDeadline(byteCount int) {
+	timeout := w.stallTimeout * time.Duration(1+byteCount/MinProgressBytes)
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(timeout))
+}
+
+// WriteHeader starts a response without a body, with a timeout.
+func (w Writer) WriteHeader(status int) {
+	w.ExtendDeadline(0)
+	w.writer.WriteHeader(status)
+}
