@@ -100,6 +100,15 @@ suggested. Half of the rest is system calls. With 3 processors instead of 8 it u
 
 The worst hour's miss rate at full scale. The current version ran five hours, and includes the other changes to the read path since `ddcd745`.
 
-| Cores | `ddcd745` | Current |
-| --- | --- | --- |
-| 16 | 21%, 2.7% | 6.5%, 2.3%, 0; one miss after the first hour in all three |
+| Cores and flags | `ddcd745` | Current | p99 of the current version's hours, ms |
+| --- | --- | --- | --- |
+| 20 | 19% (first run on its machine) | **5.0%** (first run on its machine), 0, 0 | 31 to 57, except the hour with misses |
+| 16 | 21%, 2.7% | **6.5%**, **2.3%**, 0 | 42 to 196, except the hours with misses |
+| 32, `--peer-delay 40ms --hours 2` | | 0, 0 | 74 to 89 |
+| 32, `--zipf 0 --gateway-cache-bytes 0 --hours 3` | | **3.5%** | 348 to 1,040 |
+
+The target of 0.01% is missed in the bold runs. On 16 and 20 cores, every miss but one was in the first hour, and all but three were reads
+that the generator did not send because 8,000 were in flight. The gateways refused none. The next hour was back under 140 ms at p99.
+We have not isolated what starts that backlog; empty caches, new connections and the first touch of memory all coincide.
+
+With three gateways on 32 cores, killing one failed no read of 187,828, with a p99.9 of 141 ms. Pausing 218 peers failed none of 192,205, with 158 ms.
