@@ -38,7 +38,7 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		return link.Options{}, link.Errorf(link.CodeOverloaded,
 			"gateway %s has %d connections without a Hello", h.config.AdvertiseAddress, maxPendingConnections)
 	}
-	handler := &peerHandler{hub: h, principal: principal, verdict: make(chan bool, 1)}
+	handler := &peerHandler{hub: h, principal: principal, admissionResult: make(chan bool, 1)}
 	options := link.Options{
 		Handler:               handler,
 		MaxMessageSize:        maxAnonymousMessageSize,
@@ -73,8 +73,9 @@ func (h *Hub) serveServer(ctx context.Context, request link.Request) (link.Respo
 type peerHandler struct {
 	hub       *Hub
 	principal identity.Principal
-	// verdict receives true when the connection becomes a session, and false when it is refused. The first counts.
-	verdict chan bool
+	// admissionResult receives true when the connection becomes a session, and false when it is refused. The first
+	// value counts.
+	admissionResult chan bool
 }
 
 // waitForHello closes conn unless it becomes a session within the hello timeout.
@@ -82,14 +83,14 @@ func (p *peerHandler) waitForHello(conn *link.Conn) {
 	defer p.hub.pendingCount.Add(-1)
 	timer := time.NewTimer(p.hub.timeouts.hello)
 	defer timer.Stop()
-	for verdict := p.verdict; ; verdict = nil {
+	for result := p.admissionResult; ; result = nil {
 		select {
 		case <-conn.Done():
 			return
 		case <-timer.C:
 			_ = conn.Close()
 			return
-		case isAdmitted := <-verdict:
+		case isAdmitted := <-result:
 			if isAdmitted {
 				return
 			}
@@ -98,9 +99,9 @@ func (p *peerHandler) waitForHello(conn *link.Conn) {
 	}
 }
 
-func (p *peerHandler) reportVerdict(isAdmitted bool) {
+func (p *peerHandler) reportAdmission(isAdmitted bool) {
 	select {
-	case p.verdict <- isAdmitted:
+	case p.admissionResult <- isAdmitted:
 	default:
 	}
 }
@@ -108,9 +109,9 @@ func (p *peerHandler) reportVerdict(isAdmitted bool) {
 func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Response, error) {
 	response, err := p.dispatchRequest(ctx, request)
 	if code := link.GetCode(err); code == link.CodeDenied || code == link.CodeConflict {
-		p.reportVerdict(false)
+		p.reportAdmission(false)
 	} else if err == nil && request.Method == wire.Hello.ID {
-		p.reportVerdict(true)
+		p.reportAdmission(true)
 	}
 	return response, err
 }

@@ -106,7 +106,7 @@ func (r *socketReader) Read(p []byte) (int, error) {
 	}
 	n := copy(p, r.unread[:r.records.advance(r.unread[:min(len(p), len(r.unread))])])
 	if r.unread = r.unread[n:]; len(r.unread) == 0 {
-		bufferPool.Put(r.buffer)
+		socketBuffers.Put(r.buffer)
 		r.buffer, r.unread = nil, nil
 	}
 	return n, nil
@@ -137,7 +137,7 @@ func (s *recordScanner) advance(data []byte) int {
 
 // readAvailable returns false when the read would block.
 func (r *socketReader) readAvailable(fd uintptr) bool {
-	buffer := bufferPool.Get().(*[bufferSize]byte)
+	buffer := socketBuffers.Get().(*[bufferSize]byte)
 	n, err := r.readOnce(fd, buffer[:])
 	for errors.Is(err, syscall.EINTR) {
 		n, err = r.readOnce(fd, buffer[:])
@@ -146,7 +146,7 @@ func (r *socketReader) readAvailable(fd uintptr) bool {
 		r.buffer, r.unread = buffer, buffer[:n]
 		return true
 	}
-	bufferPool.Put(buffer)
+	socketBuffers.Put(buffer)
 	if errors.Is(err, syscall.EAGAIN) {
 		r.readCount = 0
 		return false

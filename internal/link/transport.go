@@ -117,7 +117,7 @@ func (t *transport) Write(p []byte) (int, error) {
 // startBatch writes next to stream, which writes to t, and sends as much of the result as needs no wait.
 // If unsent is not empty afterwards, finishBatch must be called next.
 func (t *transport) startBatch(stream io.Writer, next *batch) error {
-	t.unsentBuffer = bufferPool.Get().(*[bufferSize]byte)
+	t.unsentBuffer = socketBuffers.Get().(*[bufferSize]byte)
 	t.recordsMu.Lock()
 	t.records = append(t.unsentBuffer[:0], t.records...)
 	t.recordsMu.Unlock()
@@ -151,7 +151,7 @@ func (t *transport) finishBatch() error {
 }
 
 func (t *transport) releaseBatch() {
-	bufferPool.Put(t.unsentBuffer)
+	socketBuffers.Put(t.unsentBuffer)
 	t.unsent, t.unsentBuffer = nil, nil
 	t.lastSend.Store(readClock())
 }

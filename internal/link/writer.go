@@ -28,8 +28,8 @@ const (
 	bufferSize = 128 << 10
 )
 
-// bufferPool lends buffers for the duration of one read or write, so that an idle connection holds none.
-var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+// socketBuffers lends buffers for the duration of one read or write, so that an idle connection holds none.
+var socketBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // startWriterLocked makes sure that a goroutine sends the queue. An idle connection has no writer goroutine.
 func (c *Conn) startWriterLocked() {

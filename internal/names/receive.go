@@ -2,7 +2,7 @@ package names
 
 import (
 	"context"
-	"crypto/md5" //nolint:gosec // S3 defines ETags with it.
+	"crypto/md5" // S3 defines ETags with it.
 	"encoding/hex"
 	"errors"
 	"io"
@@ -38,7 +38,7 @@ func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, 
 
 // computeEntityTag calls receive, which must also write the content to digest.
 func computeEntityTag(sizeHint int64, receive func(digest io.Writer) (*gateway.Upload, error)) (*Received, error) {
-	digest := md5.New() //nolint:gosec // S3 defines ETags with it.
+	digest := md5.New() // S3 defines ETags with it.
 	output, flush := io.Writer(digest), func() {}
 	if sizeHint < 0 || sizeHint > asynchash.BlockBytes {
 		// MD5 is slower than everything else that receiving does.

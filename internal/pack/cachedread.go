@@ -48,7 +48,7 @@ func (s *Store) ReadCached(request *wire.ReadRequest) (data []byte, ok bool) {
 
 // findIntactCopy returns the zero record unless the pack is usable and has an intact copy of the file.
 func (p *pack) findIntactCopy(fileID crypt.FileID) record {
-	if !p.mu.TryLock() { // Its holder may be writing to a log file.
+	if !p.mu.TryLock() { // Its holder may be logging, which can block.
 		return record{}
 	}
 	defer p.mu.Unlock()

@@ -177,7 +177,7 @@ func TestOneFailedOperationLosesNoAcknowledgedFile(t *testing.T) {
 			if f.appendFile(file) == nil && i > 0 {
 				acknowledged = append(acknowledged, file)
 			}
-			f.getPack(testVolume).chores.retryTime = time.Time{}
+			f.getPack(testVolume).pendingWork.retryTime = time.Time{}
 			if i == 1 || i == len(files)-1 {
 				_ = f.removeFile(files[0])
 				f.runChores()

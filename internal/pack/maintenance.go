@@ -30,8 +30,8 @@ const (
 	holeAlignment = 4096
 )
 
-// chores is a pack's pending background work.
-type chores struct {
+// pendingWork is what maintenance has yet to do for a pack.
+type pendingWork struct {
 	garbageTime      time.Time // when the oldest garbage arose; zero if there is none
 	retryTime        time.Time
 	needsPunch       bool
@@ -41,10 +41,10 @@ type chores struct {
 
 // noteGarbage requires mu.
 func (p *pack) noteGarbage() {
-	if p.chores.garbageTime.IsZero() {
-		p.chores.garbageTime = time.Now()
+	if p.pendingWork.garbageTime.IsZero() {
+		p.pendingWork.garbageTime = time.Now()
 	}
-	p.chores.needsPunch = true
+	p.pendingWork.needsPunch = true
 	p.store.scheduleMaintenance(p)
 }
 
@@ -89,7 +89,7 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 		}
 	}
 	hasWrites, failure, idleTime := len(p.writes) > 0, p.failure, time.Since(p.lastWriteTime)
-	isWaiting := time.Now().Before(p.chores.retryTime)
+	isWaiting := time.Now().Before(p.pendingWork.retryTime)
 	p.mu.Unlock()
 
 	var err error
@@ -115,7 +115,7 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 	if err != nil && ctx.Err() == nil {
 		p.store.logger.Warn("pack maintenance failed", "path", p.path, "retry_in", retryInterval, "error", err)
 		p.mu.Lock()
-		p.chores.retryTime = time.Now().Add(retryInterval)
+		p.pendingWork.retryTime = time.Now().Add(retryInterval)
 		p.mu.Unlock()
 	}
 	return isPending || hasWrites || err != nil
@@ -144,8 +144,8 @@ func (p *pack) saveDamage() error {
 	defer p.writeMu.RUnlock()
 	var damaged []record
 	p.mu.Lock()
-	if p.chores.hasUnsavedDamage {
-		damaged, p.chores.hasUnsavedDamage = p.selectEntries(kindDamaged), false
+	if p.pendingWork.hasUnsavedDamage {
+		damaged, p.pendingWork.hasUnsavedDamage = p.selectEntries(kindDamaged), false
 	}
 	p.mu.Unlock()
 	if len(damaged) == 0 {
@@ -154,7 +154,7 @@ func (p *pack) saveDamage() error {
 	err := p.commitRecords(damaged...)
 	if err != nil {
 		p.mu.Lock()
-		p.chores.hasUnsavedDamage = true
+		p.pendingWork.hasUnsavedDamage = true
 		p.mu.Unlock()
 	}
 	return err
@@ -192,9 +192,9 @@ func (p *pack) punchHoles() {
 	var spans []span
 	p.lockCommits()
 	p.mu.Lock()
-	if p.chores.needsPunch && p.size > 0 {
+	if p.pendingWork.needsPunch && p.size > 0 {
 		p.visitLiveSpans(func(live span) { spans = append(spans, live) })
-		spans, p.chores.needsPunch = append(spans, span{p.size, 0}), false
+		spans, p.pendingWork.needsPunch = append(spans, span{p.size, 0}), false
 	}
 	p.mu.Unlock()
 	// A file that was restored underneath has other offsets, and an unsynced rename may be undone.
@@ -223,9 +223,9 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	p.lockCommits()
 	p.mu.Lock()
 	liveBytes := p.computeLiveBytes()
-	garbageBytes, unfinishedBytes, pending := p.size-liveBytes, p.computeUnfinishedBytes(), p.chores
+	garbageBytes, unfinishedBytes, pending := p.size-liveBytes, p.computeUnfinishedBytes(), p.pendingWork
 	if garbageBytes <= 0 {
-		p.chores.garbageTime = time.Time{}
+		p.pendingWork.garbageTime = time.Time{}
 	}
 	p.mu.Unlock()
 	p.unlockCommits()

@@ -31,7 +31,7 @@ type pack struct {
 	// fileMu is shared by readers. The file at path is replaced only with writeMu and fileMu held exclusively.
 	fileMu sync.RWMutex
 
-	// mu guards the rest, and is never held during I/O.
+	// mu guards the rest. Logging is the only I/O during which it is held.
 	mu sync.Mutex
 	index
 	size          int64 // end of the last allocation; 0 while there is no file
@@ -42,8 +42,8 @@ type pack struct {
 	syncEpoch     uint64 // counts failed syncs, each of which may have discarded any unsynced data
 	lastWriteTime time.Time
 	// failure is set while the in-memory state does not describe the file. Maintenance reloads the pack.
-	failure error
-	chores  chores
+	failure     error
+	pendingWork pendingWork
 }
 
 func (s *Store) newPack(volumeID uint64, path string) *pack {
@@ -155,7 +155,7 @@ func (p *pack) load() error {
 	p.setSize(size)
 	p.discardWrites()
 	p.fileEpoch++
-	p.chores = chores{needsRewrite: log.isDamaged, hasUnsavedDamage: isTruncated}
+	p.pendingWork = pendingWork{needsRewrite: log.isDamaged, hasUnsavedDamage: isTruncated}
 	if log.isDamaged || isTruncated || p.size > p.computeLiveBytes() {
 		p.noteGarbage()
 	}

@@ -80,7 +80,7 @@ func (p *pack) markDamaged(entry record, cause error) bool {
 	if ok && previous.kind == kindCopy {
 		p.store.logger.Warn("copy is damaged", "path", p.path, "file_id", entry.fileID.String(), "error", cause)
 		p.store.inventoryVersion.Add(1)
-		p.chores.hasUnsavedDamage = true
+		p.pendingWork.hasUnsavedDamage = true
 		p.store.scheduleMaintenance(p)
 	}
 	return ok

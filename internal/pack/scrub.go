@@ -103,7 +103,7 @@ func (p *pack) verifyIndex() {
 		if log, err := readLog(file, p.volumeID); err != nil || log.isDamaged || log.recordCount < p.log.recordCount {
 			p.store.logger.Warn("pack index is damaged and will be rewritten", "path", p.path)
 			p.mu.Lock()
-			p.chores.needsRewrite = true
+			p.pendingWork.needsRewrite = true
 			p.mu.Unlock()
 			p.store.scheduleMaintenance(p)
 		}

@@ -98,3 +98,15 @@ func MeasureBytes(dataDirectory string) (totalBytes int64) {
 	}
 	return totalBytes
 }
+
+// ListVolumeIDs returns the volumes that have a copy or a tombstone, in ascending order.
+func (s *Store) ListVolumeIDs() (volumeIDs []uint64) {
+	for _, p := range s.listPacks() {
+		p.mu.Lock()
+		if len(p.entries) > 0 {
+			volumeIDs = append(volumeIDs, p.volumeID)
+		}
+		p.mu.Unlock()
+	}
+	return volumeIDs
+}

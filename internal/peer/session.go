@@ -12,10 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const (
-	// connectTimeout covers the dial and Hello.
-	connectTimeout = 10 * time.Second
-)
+// connectTimeout covers the dial and Hello.
+const connectTimeout = 10 * time.Second
 
 // session is one attempt to connect to a gateway, and the link that results.
 type session struct {
