@@ -174,3 +174,12 @@ func TestParseTimeZone(t *testing.T) {
 		}
 	}
 }
+
+func TestServiceInstallRefusesFlagsThatAreNotStored(t *testing.T) {
+	// Without an invitation, the command fails before it reaches the service manager.
+	arguments := []string{"peer", "service", "install", "--data-directory", t.TempDir()}
+	runCommand(t, cliutil.ExitFailure, arguments...)
+	for _, flag := range []string{"--gateway-links=6", "--debug-address=127.0.0.1:0", "--send-delay=1s"} {
+		runCommand(t, cliutil.ExitUsage, append(arguments, flag)...)
+	}
+}

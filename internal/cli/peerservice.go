@@ -40,6 +40,9 @@ WantedBy=default.target
 `
 )
 
+// foregroundFlags are the flags of a peer that are not stored in its data directory, so a service would not get them.
+var foregroundFlags = []string{"gateway-links", "debug-address", "send-delay"}
+
 type serviceFlags struct {
 	name     string
 	isSystem bool
@@ -112,10 +115,18 @@ func (f *serviceFlags) newInstallCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, _ []string) error { return f.installService(command, settings) },
 	}
 	settings.addFlags(command)
+	for _, name := range foregroundFlags {
+		cobra.CheckErr(command.Flags().MarkHidden(name))
+	}
 	return command
 }
 
 func (f *serviceFlags) installService(command *cobra.Command, settings *peerFlags) error {
+	for _, name := range foregroundFlags {
+		if command.Flags().Changed(name) {
+			return cliutil.UsageErrorf("--%s is not stored, so the service would ignore it; omit it, or run 'holdfast peer' with it", name)
+		}
+	}
 	config, err := settings.getConfig(command)
 	if err != nil {
 		return err
