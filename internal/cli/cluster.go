@@ -48,9 +48,7 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 	flags.BoolVar(&f.publicRead, "public-read", false, "allow file reads without a token")
 	f.settings = cliutil.AddSettingsFlags(flags, localcluster.NewDefaultSettings(1))
 	requireFlags(up, "directory")
-	command := &cobra.Command{Use: "cluster", Short: "Run a local cluster"}
-	command.AddCommand(up)
-	return command
+	return newParentCommand("cluster", "Run a local cluster", up)
 }
 
 // buildOptions applies the given flags to the stored cluster's options, or all flags for a new cluster.

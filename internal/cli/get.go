@@ -75,7 +75,7 @@ func getSource(ctx context.Context, run *batchRun, source, outputPath string) er
 }
 
 func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []client.Object, directory string) error {
-	if err := os.MkdirAll(directory, 0o777); err != nil { //nolint:gosec // The umask applies, as for mkdir.
+	if err := os.MkdirAll(directory, 0o777); err != nil { // The umask applies, as for mkdir.
 		return err
 	}
 	root, err := os.OpenRoot(directory)

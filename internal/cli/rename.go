@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"mime"
 	"path"
 	"strings"
@@ -95,53 +94,4 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 		return transfer.ExplainConflict(err)
 	}
 	return cliutil.PrintResult(run.command, object, "")
-}
-
-func newRemoveCommand() *cobra.Command {
-	var isRecursive bool
-	command := newBatchCommand(&cobra.Command{
-		Use:   "rm {SHA256 | BUCKET/KEY}",
-		Short: "Delete a file or a name; an unknown one is not an error",
-		Long:  "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
-		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, run *batchRun) error {
-		if !isHash(run.arguments[0]) {
-			return removeNames(ctx, run, isRecursive)
-		}
-		if err := run.archive.Delete(ctx, run.arguments[0]); err != nil {
-			return err
-		}
-		return cliutil.PrintResult(run.command, map[string]string{"sha256": strings.ToLower(run.arguments[0])}, "")
-	}, completeName)
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")
-	return command
-}
-
-func removeNames(ctx context.Context, run *batchRun, isRecursive bool) error {
-	name, err := parseName(run.arguments[0])
-	if err != nil {
-		return err
-	}
-	if name.Key == "" && !isRecursive {
-		return cliutil.UsageErrorf("%s is no SHA-256 or BUCKET/KEY; pass --recursive for every key of a bucket", run.arguments[0])
-	}
-	selected, err := selectObjects(ctx, run.archive, name, isRecursive)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	if !isRecursive {
-		if len(selected.objects) > 0 {
-			if err := run.archive.DeleteObject(ctx, name); err != nil {
-				return err
-			}
-		}
-		return cliutil.PrintResult(run.command, name, "")
-	}
-	var tasks []transfer.Task
-	for _, object := range selected.objects {
-		tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			return false, run.archive.DeleteObject(ctx, object.Name)
-		}})
-	}
-	return run.runTasks(ctx, tasks, "deleted", name.String())
 }

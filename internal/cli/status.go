@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -35,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 func formatStatus(status client.Status) string {
 	uploads := "accepted"
 	if !status.AcceptingUploads {
-		uploads = "refused: fewer than 3 churn groups accept copies"
+		uploads = fmt.Sprintf("refused: fewer than %d churn groups accept copies", wire.AcknowledgementGroups)
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+func newLinkCommand() *cobra.Command {
+	var options client.LinkOptions
+	command := newClientCommand(&cobra.Command{
+		Use:   "link BUCKET/KEY",
+		Short: "Print a presigned URL for a browser",
+		Long:  "Print a presigned URL. Anyone who has it can read the key until it expires or your credential is revoked.",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
+		if options.Lifetime < time.Second || options.Lifetime > client.MaxLinkLifetime {
+			return cliutil.UsageErrorf("--lifetime is %v; expected 1s to %v", options.Lifetime, client.MaxLinkLifetime)
+		}
+		name, err := parseKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		link, err := archive.CreateLink(ctx, name, options)
+		if err != nil {
+			return err
+		}
+		return cliutil.PrintResult(command, link, link.URL+"\n")
+	}, completeName)
+	command.Flags().DurationVar(&options.Lifetime, "lifetime", client.DefaultLinkLifetime, "time until the link expires, at most 168h")
+	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "public URL of the S3 endpoint (default: the gateway's host and S3 port)")
+	return command
+}
