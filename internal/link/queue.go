@@ -143,7 +143,8 @@ func (q *sendQueue) remove(m *message) {
 		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
 	}
 	q.addQueuedBytes(m, m.sentSize-m.getSize())
-	if m.isPooled && m.sentSize == 0 { // Otherwise a batch may refer to the payload.
+	// A batch may refer to the payload of a started message, and recycles that of a finished one, which may be empty.
+	if m.isPooled && m.sentSize == 0 && m.getSize() > 0 {
 		bufferpool.Put(m.payload)
 	}
 	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
