@@ -146,7 +146,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 			if group.ID() == wire.RootGroup {
 				c.recordHistory(serveContext, group, current)
 			} else {
-				c.leadShard(serveContext, group, current)
+				c.leadShard(serveContext, ctx, group, current)
 			}
 			stop()
 			cancel()

@@ -65,12 +65,12 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 	return redirect
 }
 
-func (c *coordinator) leadShard(ctx context.Context, group *consensus.Group, current *loadedRoster) {
+func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedRoster) {
 	shard := wire.GetGroupShard(group.ID())
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
-		Group: group, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
+		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 	})
 	c.setLeader(shard, leader)

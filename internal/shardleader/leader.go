@@ -12,12 +12,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
@@ -53,6 +55,8 @@ type Config struct {
 	Network  Network
 	Settings *wire.Settings
 	Logger   *slog.Logger
+	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
+	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
 	Seed [32]byte
 }
@@ -66,6 +70,8 @@ type Leader struct {
 	// term is the context of Run, and is set before hasStarted is closed.
 	term       context.Context
 	hasStarted chan struct{}
+	// proposals has one unit taken by each call of proposeInTerm, and all of them once Run has returned.
+	proposals *semaphore.Weighted
 	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
 	growSemaphore chan struct{}
 	maintenance   *maintenance
@@ -83,7 +89,7 @@ type Leader struct {
 func New(config Config) *Leader {
 	l := &Leader{
 		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
-		hasStarted: make(chan struct{}), growSemaphore: make(chan struct{}, 1),
+		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
 	l.Roster.Read(func(table *roster.Table) {
@@ -93,11 +99,13 @@ func New(config Config) *Leader {
 	return l
 }
 
-// Run maintains the shard's volumes until ctx ends, and returns once its tasks have.
+// Run maintains the shard's volumes until ctx ends, and returns once its tasks and its changes of objects have.
 func (l *Leader) Run(ctx context.Context) {
 	l.term = ctx
 	close(l.hasStarted)
 	l.maintenance.run(ctx)
+	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
+	_ = l.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.
 }
 
 // waitForTerm returns a context that ends with the term. A command proposed with it is appended only in this term.

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -63,11 +64,16 @@ func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*
 	return result.Name, err
 }
 
-// proposeInTerm waits until the outcome is known or the term ends, because a changed object must stay uncacheable for that long.
+// proposeInTerm waits until the outcome is known or the Raft term ends, because a changed object must stay uncacheable for that long.
 func (l *Leader) proposeInTerm(command *catalogpb.ShardCommand) (catalog.Result, error) {
 	term := l.waitForTerm()
-	result, err := Propose(term, l.Group, command)
-	if err != nil && term.Err() != nil {
+	if l.proposals.Acquire(term, 1) != nil {
+		return catalog.Result{}, newTermEndedError()
+	}
+	defer l.proposals.Release(1)
+	raftTerm := cmp.Or(l.RaftTerm, term)
+	result, err := Propose(raftTerm, l.Group, command)
+	if err != nil && raftTerm.Err() != nil {
 		err = newTermEndedError()
 	}
 	return result, err
