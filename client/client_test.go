@@ -65,6 +65,24 @@ func TestPutResendsWholeBodyToNextGateway(t *testing.T) {
 	}
 }
 
+func TestErrorQuotesResponseOfAnotherServer(t *testing.T) {
+	for _, test := range []struct{ contentType, body, expectedSuffix string }{
+		{"text/plain", "Client sent an HTTP request to an HTTPS server.\n", `: "Client sent an HTTP request to an HTTPS server." (HTTP 400)`},
+		{"application/xml", "\x1b" + strings.Repeat("x", 1000), `: "\x1b` + strings.Repeat("x", 199) + `" (HTTP 400)`},
+		{"text/html; charset=utf-8", "<h1>400</h1>", ": Bad Request (HTTP 400)"},
+		{"text/plain", "", ": Bad Request (HTTP 400)"},
+	} {
+		client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", test.contentType)
+			writer.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(writer, test.body)
+		})
+		if _, err := client.GetStatus(t.Context()); err == nil || !strings.HasSuffix(err.Error(), test.expectedSuffix) {
+			t.Errorf("error for %s is %v; expected the suffix %s", test.contentType, err, test.expectedSuffix)
+		}
+	}
+}
+
 func TestGetResumesOnNextGateway(t *testing.T) {
 	truncateBody := func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Length", fmt.Sprint(len(testContent)))

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -79,12 +83,20 @@ func (e *Error) Unwrap() error {
 // ErrorCodeHeader repeats an error's code, because a response to HEAD has no body.
 const ErrorCodeHeader = "X-Error-Code"
 
+// maxErrorBytes fits an error message that quotes the longest request header.
+const maxErrorBytes = 1 << 20
+
 func parseError(response *http.Response) *Error {
 	result := &Error{}
-	if decodeJSON(response, result) != nil || result.Message == "" {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status is enough if the body is truncated.
+	if json.Unmarshal(body, result) != nil || result.Message == "" {
 		result = &Error{
 			Code:    response.Header.Get(ErrorCodeHeader),
 			Message: fmt.Sprintf("%s %s: %s", response.Request.Method, response.Request.URL, http.StatusText(response.StatusCode)),
+		}
+		// An HTTPS port or an S3 endpoint explains a wrong URL in its body. A proxy's HTML page only repeats the status.
+		if text := bytes.TrimSpace(body); len(text) > 0 && !strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+			result.Message += fmt.Sprintf("; the response is not from the HTTP API: %.200q", text)
 		}
 	}
 	result.StatusCode = response.StatusCode
