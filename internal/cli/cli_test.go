@@ -117,6 +117,12 @@ func TestFailedGetLeavesOutputUnchanged(t *testing.T) {
 	}
 }
 
+func TestTokenWithByteOrderMarkAndCRLF(t *testing.T) {
+	startFakeGateway(t)
+	t.Setenv("HOLDFAST_TOKEN", "\uFEFFsecret\r\n")
+	runCommand(t, cliutil.ExitSuccess, "status")
+}
+
 func TestManifestOverridesEnvironment(t *testing.T) {
 	directory := t.TempDir()
 	manifest := fmt.Sprintf(`{"gateways":[%q],"token":"secret"}`, startFakeGateway(t))

@@ -96,6 +96,6 @@ func (f *connectionFlags) resolveOptions() (client.Options, error) {
 		}
 		options.Token = cmp.Or(options.Token, manifest.Token)
 	}
-	options.Token = strings.TrimSpace(cmp.Or(options.Token, os.Getenv("HOLDFAST_TOKEN")))
+	options.Token = strings.TrimSpace(strings.TrimPrefix(cmp.Or(options.Token, os.Getenv("HOLDFAST_TOKEN")), byteOrderMark))
 	return options, nil
 }
