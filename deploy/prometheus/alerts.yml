@@ -45,7 +45,11 @@ groups:
         annotations:
           summary: "Uploads are refused with reason {{ $labels.reason }}."
       - alert: HoldfastReadsFailing
-        expr: sum(rate(holdfast_http_requests_total{operation="read",status=~"5.."}[5m])) / sum(rate(holdfast_http_requests_total{operation="read"}[5m])) > 0.01
+        expr: |
+          sum(rate(holdfast_http_requests_total{operation=~"read|read_object",status=~"5.."}[5m])
+            or rate(holdfast_s3_requests_total{operation="GetObject",status=~"5.."}[5m]))
+          / sum(rate(holdfast_http_requests_total{operation=~"read|read_object"}[5m])
+            or rate(holdfast_s3_requests_total{operation="GetObject"}[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:

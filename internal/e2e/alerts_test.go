@@ -32,6 +32,10 @@ func TestAlertsNameExportedMetrics(t *testing.T) {
 	if _, err := c.client.PutBytes(t.Context(), makeContent(1000)); err == nil {
 		t.Fatal("an upload without peers was acknowledged")
 	}
+	// The S3 series appear after the first request.
+	if _, err := c.fetchPage(manifest.S3.Endpoints[0], manifest.Token); err == nil {
+		t.Fatal("the S3 endpoint accepted a bearer token")
+	}
 	urls := []string{manifest.Gateways[0]}
 	for _, node := range manifest.Nodes {
 		for _, argument := range node.Command {
