@@ -137,7 +137,7 @@ func newCoordinatorCommand() *cobra.Command {
 		},
 	}
 	server.addFlags(command)
-	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics (default: off)")
+	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics and /healthz without authentication (default: off)")
 	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
 		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
