@@ -1,7 +1,9 @@
 // Package heapimage saves a data structure, unexported fields included, at the speed of a memory copy.
 //
 // It is for state that can be recomputed. An image is valid only for the same type layout and processor architecture,
-// which Decode checks. The structure must be a tree of numbers, strings, arrays, slices, maps, structs and pointers.
+// which Decode checks. It cannot check what the fields mean, so the caller stores a version of its own in the structure.
+// The structure must be a tree of numbers, strings, arrays, slices, maps, structs and pointers, with no recursive type;
+// memory that two fields share is decoded as two copies.
 // An image is the SHA-256 of the layout, the values in field order, and the CRC-32 of both.
 package heapimage
 

@@ -21,6 +21,7 @@ const (
 	// ModelSaveInterval is the span of history whose replay makes a coordinator save the model.
 	ModelSaveInterval = 6 * time.Hour
 	// modelVersion must increase when the policy derives other values from the same history.
+	// TestModelVersionMatchesThePolicy detects such a change.
 	modelVersion = 1
 )
 
