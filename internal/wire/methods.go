@@ -25,6 +25,7 @@ var (
 	ListFiles     = link.Method[ListFilesRequest, ListFilesResponse]{ID: 28, Name: "ListFiles"}
 	Locate        = link.Method[LocateRequest, LocateResponse]{ID: 29, Name: "Locate"}
 	PollReleases  = link.Method[PollReleasesRequest, PollReleasesResponse]{ID: 30, Name: "PollReleases"}
+	AppendFiles   = link.Method[AppendFilesRequest, AppendFilesResponse]{ID: 39, Name: "AppendFiles"}
 	ListVolumes   = link.Method[Empty, ListVolumesResponse]{ID: 140, Name: "ListVolumes"}
 )
 
@@ -63,6 +64,7 @@ var (
 	ListCopies     = link.Method[LookupRequest, ListCopiesResponse]{ID: 107, Name: "ListCopies"}
 	GetShardStatus = link.Method[ShardRequest, ShardStatus]{ID: 108, Name: "GetShardStatus"}
 	LookupBatch    = link.Method[LookupBatchRequest, LookupBatchResponse]{ID: 115, Name: "LookupBatch"}
+	WriteBatch     = link.Method[WriteBatchRequest, WriteBatchResponse]{ID: 119, Name: "WriteBatch"}
 )
 
 // Methods of the operator commands that every coordinator serves. BeginExport needs the group's leader.

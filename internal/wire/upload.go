@@ -10,12 +10,6 @@ import (
 // MaxBatchItems is the largest number of files in AppendFiles, and of writes in WriteBatch.
 const MaxBatchItems = 512
 
-// The batched calls of the upload path. A peer serves AppendFiles, and a shard's leader WriteBatch.
-var (
-	AppendFiles = link.Method[AppendFilesRequest, AppendFilesResponse]{ID: 39, Name: "AppendFiles"}
-	WriteBatch  = link.Method[WriteBatchRequest, WriteBatchResponse]{ID: 119, Name: "WriteBatch"}
-)
-
 // EncodeStatus converts the error of a batch's item, which may be nil.
 func EncodeStatus(err error) *ItemStatus {
 	if err == nil {
