@@ -12,7 +12,7 @@ import (
 
 // stagedImport is exported state that waits, as sorted tables, for Restore.
 type stagedImport struct {
-	stagedSnapshot
+	*stagedSnapshot
 	isComplete bool
 }
 
@@ -70,11 +70,7 @@ func (h *Host) beginImport(groupID uint32, importID uint64) error {
 	if err := h.discardImport(groupID); err != nil {
 		return err
 	}
-	options := h.newDatabaseOptions(groupID)
-	staged := &stagedImport{stagedSnapshot: stagedSnapshot{
-		filesystem: options.FS, directory: h.getPath(groupID, importSuffix), transferID: importID,
-		options: options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat()),
-	}}
+	staged := &stagedImport{stagedSnapshot: h.newStagedSnapshot(groupID, importSuffix, importID)}
 	h.imports[groupID] = staged
 	return staged.filesystem.MkdirAll(staged.directory, 0o700)
 }
@@ -86,8 +82,7 @@ func (h *Host) discardImport(groupID uint32) error {
 		return nil
 	}
 	delete(h.imports, groupID)
-	_ = staged.finishTable() // only releases the file, which is deleted next
-	return staged.filesystem.RemoveAll(staged.directory)
+	return staged.removeDirectory()
 }
 
 // restoreIndexesPerTerm lets a group commit a million entries a second and still stay behind a later restore.

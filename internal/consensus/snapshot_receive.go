@@ -47,6 +47,20 @@ type stagedSnapshot struct {
 	tableBytes int
 }
 
+// newStagedSnapshot returns an empty snapshot whose tables go to the group's directory with the given suffix.
+func (h *Host) newStagedSnapshot(groupID uint32, suffix string, transferID uint64) *stagedSnapshot {
+	options := h.newDatabaseOptions(groupID)
+	return &stagedSnapshot{
+		filesystem: options.FS, directory: h.getPath(groupID, suffix), transferID: transferID,
+		options: options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat()),
+	}
+}
+
+func (s *stagedSnapshot) removeDirectory() error {
+	_ = s.finishTable() // only releases the file, which is deleted next
+	return s.filesystem.RemoveAll(s.directory)
+}
+
 func (s *stagedSnapshot) addRecord(key, value []byte) error {
 	if s.table == nil {
 		path := s.filesystem.PathJoin(s.directory, fmt.Sprintf("%06d.sst", len(s.paths)))
@@ -147,15 +161,8 @@ func (g *Group) beginStaging(chunk *consensuspb.SnapshotChunk) error {
 	if err := g.clearStaging(); err != nil {
 		return err
 	}
-	options := g.host.newDatabaseOptions(g.id)
-	staged := &stagedSnapshot{
-		filesystem: options.FS,
-		directory:  g.host.getPath(g.id, stagingSuffix),
-		options:    options.MakeWriterOptions(len(options.Levels)-1, g.db.TableFormat()),
-		transferID: chunk.TransferId,
-		state:      chunk.State,
-	}
-	g.receiver.staged = staged
+	staged := g.host.newStagedSnapshot(g.id, stagingSuffix, chunk.TransferId)
+	staged.state, g.receiver.staged = chunk.State, staged
 	return staged.filesystem.MkdirAll(staged.directory, 0o700)
 }
 
@@ -166,8 +173,7 @@ func (g *Group) clearStaging() error {
 		return nil
 	}
 	g.receiver.staged = nil
-	_ = staged.finishTable() // only releases the file, which is deleted next
-	return staged.filesystem.RemoveAll(staged.directory)
+	return staged.removeDirectory()
 }
 
 func (g *Group) discardStagedSnapshot() error {
