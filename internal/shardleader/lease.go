@@ -66,6 +66,15 @@ func (t *leaseTable) confirm(gatewayID, revocationCount uint64) <-chan struct{} 
 	return t.revoked
 }
 
+// waitForRevocation is the long poll of a gateway that has every revocation so far. revoked is from confirm.
+func waitForRevocation(ctx context.Context, revoked <-chan struct{}, renewInterval time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-revoked:
+	case <-time.After(renewInterval):
+	}
+}
+
 func (t *leaseTable) renew(gatewayID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -134,11 +143,7 @@ func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesReq
 	if isCursorValid {
 		deleted := l.leases.confirm(request.GatewayId, request.DeleteCount)
 		if !request.Immediate && request.DeleteCount == l.Shard.GetMeta().DeleteCount {
-			select {
-			case <-ctx.Done():
-			case <-deleted:
-			case <-time.After(leaseRenewInterval):
-			}
+			waitForRevocation(ctx, deleted, leaseRenewInterval)
 		}
 	}
 	if err := l.Group.ConfirmLeadership(ctx); err != nil {

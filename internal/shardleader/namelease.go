@@ -26,12 +26,12 @@ type nameLeases struct {
 	*leaseTable
 	termID uint64
 
-	mutex sync.Mutex
+	namesMutex sync.Mutex
 	// changeCounts has the number of unfinished changes of each object's key.
 	changeCounts    map[string]int
 	revocationCount uint64
-	// revoked ends with revocation number revocationCount.
-	revoked []*wire.RevokedName
+	// revokedNames ends with revocation number revocationCount.
+	revokedNames []*wire.RevokedName
 }
 
 func newNameLeases() *nameLeases {
@@ -41,8 +41,8 @@ func newNameLeases() *nameLeases {
 // getCursor returns nil if one of keys is being changed. Otherwise, a value that is read after this call is revoked at
 // a later cursor before it changes.
 func (n *nameLeases) getCursor(keys [][]byte) *wire.NameCursor {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.namesMutex.Lock()
+	defer n.namesMutex.Unlock()
 	if slices.ContainsFunc(keys, func(key []byte) bool { return n.changeCounts[string(key)] > 0 }) {
 		return nil
 	}
@@ -51,12 +51,12 @@ func (n *nameLeases) getCursor(keys [][]byte) *wire.NameCursor {
 
 // beginChange stops key from being cached until finish is called, and reports whether it has another change.
 func (n *nameLeases) beginChange(key string) (isConcurrent bool, finish func()) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.namesMutex.Lock()
+	defer n.namesMutex.Unlock()
 	n.changeCounts[key]++
 	return n.changeCounts[key] > 1, func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
+		n.namesMutex.Lock()
+		defer n.namesMutex.Unlock()
 		if n.changeCounts[key]--; n.changeCounts[key] == 0 {
 			delete(n.changeCounts, key)
 		}
@@ -65,21 +65,21 @@ func (n *nameLeases) beginChange(key string) (isConcurrent bool, finish func()) 
 
 // revokeName returns once no gateway can use what it cached, or is about to cache, for name.
 func (n *nameLeases) revokeName(ctx context.Context, name *wire.RevokedName) error {
-	n.mutex.Lock()
-	n.revoked = append(n.revoked[max(len(n.revoked)+1-maxListedNames, 0):], name)
+	n.namesMutex.Lock()
+	n.revokedNames = append(n.revokedNames[max(len(n.revokedNames)+1-maxListedNames, 0):], name)
 	n.revocationCount++
 	count := n.revocationCount
-	n.mutex.Unlock()
+	n.namesMutex.Unlock()
 	return n.waitForGateways(ctx, count)
 }
 
 func (n *nameLeases) listRevocations(after *wire.NameCursor) *wire.WatchNamesResponse {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.namesMutex.Lock()
+	defer n.namesMutex.Unlock()
 	response := &wire.WatchNamesResponse{Cursor: &wire.NameCursor{TermId: n.termID, RevocationCount: n.revocationCount}}
 	missingCount := n.revocationCount - after.GetRevocationCount()
-	if response.DropAll = after.GetTermId() != n.termID || missingCount > uint64(len(n.revoked)); !response.DropAll {
-		response.Names = n.revoked[len(n.revoked)-int(missingCount):]
+	if response.DropAll = after.GetTermId() != n.termID || missingCount > uint64(len(n.revokedNames)); !response.DropAll {
+		response.Names = n.revokedNames[len(n.revokedNames)-int(missingCount):]
 	}
 	return response
 }
@@ -89,11 +89,7 @@ func (l *Leader) WatchNames(ctx context.Context, request *wire.WatchNamesRequest
 	if cursor := request.Cursor; cursor.GetTermId() == l.names.termID {
 		revoked := l.names.confirm(request.GatewayId, cursor.RevocationCount)
 		if !request.Immediate && cursor.RevocationCount == l.names.getCursor(nil).RevocationCount {
-			select {
-			case <-ctx.Done():
-			case <-revoked:
-			case <-time.After(nameRenewInterval):
-			}
+			waitForRevocation(ctx, revoked, nameRenewInterval)
 		}
 	}
 	if err := l.Group.ConfirmLeadership(ctx); err != nil {
