@@ -69,6 +69,7 @@ Why it is linearizable:
 3. The leader waits until each gateway has applied the revocation or its lease has ended. A lease is renewed only together with all revocations.
 4. A gateway stores no value whose cursor is older than one that it has applied, and looks at the entry again after it has checked the lease.
 5. A change is proposed only in the term that revoked for it. A new leader waits out its predecessor's leases before it completes a revocation.
+   An import of history replaces the leader without an election, so the replacement starts only after every proposed change is decided.
 
 CPU µs per 16 KiB GET on 2 server cores, as median and quartiles of 20 alternating slices (the [method](http-server.md#method)):
 
