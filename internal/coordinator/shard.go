@@ -17,7 +17,6 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
-	handleOnLeader(c, mux, wire.CommitUpload, (*shardleader.Leader).CommitUpload)
 	handleOnLeader(c, mux, wire.WriteBatch, (*shardleader.Leader).WriteBatch)
 	handleOnLeader(c, mux, wire.RenewUpload, (*shardleader.Leader).RenewUpload)
 	handleOnLeader(c, mux, wire.ReportCopies, (*shardleader.Leader).ReportCopies)

@@ -144,7 +144,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	}
 	deleteCount := s.shard.getDeleteCount()
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
-	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.CommitUpload.Name, batchNumber: s.batchNumber}, catalogTimeout)
+	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
 	if err != nil {
 		return false, err
 	}

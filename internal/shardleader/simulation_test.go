@@ -184,10 +184,14 @@ func (s *simulation) storeFile(fileID []byte, size int64, writeCount int) (*simu
 }
 
 func (s *simulation) commitFile(file *simulatedFile) error {
-	_, err := s.leader.Load().CommitUpload(s.t.Context(), &wire.CommitUploadRequest{
-		FileId: file.id, VolumeId: file.volumeID, Generation: file.generation, Placements: file.placements,
+	commit := &wire.CommitUploadRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation, Placements: file.placements}
+	response, err := s.leader.Load().WriteBatch(s.t.Context(), &wire.WriteBatchRequest{
+		Writes: []*wire.ShardWrite{{Write: &wire.ShardWrite_CommitUpload{CommitUpload: commit}}},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return response.Results[0].Status.DecodeError()
 }
 
 func (s *simulation) uploadFiles(count int, size int64) (files []*simulatedFile) {

@@ -24,7 +24,7 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 	var file *catalogpb.FileRecord
 	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {
-		_, err = l.executeWrite(ctx, write)
+		err = l.executeWrite(ctx, write)
 	}
 	if err != nil {
 		return nil, err
@@ -215,16 +215,7 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 	return peerIDs
 }
 
-// CommitUpload commits a file whose synced copies span three churn groups.
-func (l *Leader) CommitUpload(ctx context.Context, request *wire.CommitUploadRequest) (*wire.CommitUploadResponse, error) {
-	write, err := l.prepareCommit(request)
-	if err != nil {
-		return nil, err
-	}
-	result, err := l.executeWrite(ctx, write)
-	return result.GetCommitUpload(), err
-}
-
+// prepareCommit returns the write that commits a file whose synced copies span three churn groups.
 func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite, error) {
 	volume := l.Shard.GetVolume(request.VolumeId)
 	if volume == nil {

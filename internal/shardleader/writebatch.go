@@ -99,12 +99,13 @@ func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, erro
 }
 
 // executeWrite commits a write with a Raft entry of its own.
-func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) (*wire.ShardWriteResult, error) {
+func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) error {
 	var result catalog.Result
 	if write.command != nil {
 		var err error
 		result, err = Propose(ctx, l.Group, write.command)
 		result.Err = err
 	}
-	return write.finish(result)
+	_, err := write.finish(result)
+	return err
 }

@@ -52,11 +52,10 @@ var (
 	ImportHistory   = link.Method[ImportHistoryRequest, Empty]{ID: 81, Name: "ImportHistory"}
 )
 
-// Methods that a shard's leader serves. Any replica serves Lookup and LookupBatch.
+// Methods that a shard's leader serves. Any replica serves Lookup and LookupBatch. An upload is committed only by WriteBatch.
 var (
 	Lookup         = link.Method[LookupRequest, LookupResponse]{ID: 100, Name: "Lookup"}
 	BeginUpload    = link.Method[BeginUploadRequest, BeginUploadResponse]{ID: 101, Name: "BeginUpload"}
-	CommitUpload   = link.Method[CommitUploadRequest, CommitUploadResponse]{ID: 102, Name: "CommitUpload"}
 	RenewUpload    = link.Method[GenerationRequest, Empty]{ID: 103, Name: "RenewUpload"}
 	ReportCopies   = link.Method[ReportCopiesRequest, Empty]{ID: 104, Name: "ReportCopies"}
 	DeleteFile     = link.Method[DeleteFileRequest, DeleteFileResponse]{ID: 105, Name: "DeleteFile"}

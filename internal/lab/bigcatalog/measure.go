@@ -158,8 +158,16 @@ func commitRecord(ctx context.Context, servers *remote.Servers) error {
 	for _, target := range intent.Targets {
 		request.Placements = append(request.Placements, target.Placement)
 	}
-	_, err = wire.CommitUpload.Call(ctx, leader, request)
-	return err
+	response, err := wire.WriteBatch.Call(ctx, leader, &wire.WriteBatchRequest{
+		Shard: shard, Writes: []*wire.ShardWrite{{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}},
+	})
+	if err != nil {
+		return err
+	}
+	if len(response.Results) != 1 {
+		return fmt.Errorf("%w: %d results for 1 write", errWrongAnswer, len(response.Results))
+	}
+	return response.Results[0].Status.DecodeError()
 }
 
 func runClients(ctx context.Context, clientCount int, duration time.Duration, operate func(context.Context) error) OperationReport {
