@@ -1,6 +1,7 @@
 package cliutil
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -67,5 +68,18 @@ func TestExecute(t *testing.T) {
 		if code != test.code || !strings.HasPrefix(output.String(), test.outputPrefix) || strings.Count(output.String(), "\n") != min(1, len(test.outputPrefix)) {
 			t.Errorf("%+v: exit code is %d and output is %q", test, code, output.String())
 		}
+	}
+}
+
+func TestExecuteReportsInterruption(t *testing.T) {
+	root := &cobra.Command{Use: "program", RunE: func(command *cobra.Command, _ []string) error {
+		return fmt.Errorf("read: %w", command.Context().Err())
+	}}
+	var output strings.Builder
+	root.SetErr(&output)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if code := Execute(ctx, root, nil); code != ExitInterrupted || output.String() != "program: read: interrupted by a signal\n" {
+		t.Errorf("exit code is %d and standard error is %q; expected an interruption", code, output.String())
 	}
 }

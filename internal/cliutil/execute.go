@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -107,6 +108,9 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitC
 		return ExitSuccess
 	}
 	code := GetExitCode(err)
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = errors.New(strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted by a signal"))
+	}
 	if !hasStarted {
 		code = ExitUsage
 	}
