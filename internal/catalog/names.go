@@ -135,7 +135,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, result *wire.Name
 		t.write(uploadKey, change.Upload)
 		return wire.NameResult_STATUS_OK
 	}
-	isObjectChange := change.Kind == wire.ChangeName_KIND_PUT || change.Kind == wire.ChangeName_KIND_DELETE
+	isObjectChange := change.IsObjectChange()
 	hasUpload := change.UploadId != "" || !isObjectChange
 	if hasUpload && !t.read(uploadKey, upload) {
 		return wire.NameResult_STATUS_NO_UPLOAD

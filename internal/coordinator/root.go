@@ -12,7 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
-	"github.com/selwyn-commons/holdfast/internal/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -40,7 +39,7 @@ func (c *coordinator) proposeToRoot(ctx context.Context, command *catalogpb.Root
 	if group == nil {
 		return link.Errorf(link.CodeNotLeader, "coordinator %s has no replica of the root group", c.config.AdvertiseAddress)
 	}
-	_, err := shardleader.Propose(ctx, group, command)
+	_, err := catalog.Propose(ctx, group, command)
 	return err
 }
 
@@ -118,7 +117,7 @@ func (c *coordinator) recordHistory(ctx context.Context, group *consensus.Group,
 		_, root := c.getRoot()
 		lastObservation := time.Duration(root.Meta.GetLastObservationMs()) * time.Millisecond
 		err := current.Record(ctx, lastObservation, func(observation *wire.Observation) error {
-			_, err := shardleader.Propose(ctx, group, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_RecordHistory{
+			_, err := catalog.Propose(ctx, group, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_RecordHistory{
 				RecordHistory: &catalogpb.RecordHistory{HistoryVersion: current.historyVersion, Observations: []*wire.Observation{observation}},
 			}})
 			return err

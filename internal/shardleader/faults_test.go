@@ -250,7 +250,7 @@ func TestUnobservedTimeStartsNoRepairAndExpiresNoPeer(t *testing.T) {
 }
 
 func (s *simulation) deleteFile(file *simulatedFile) error {
-	_, err := s.leader.Load().RemoveReference(s.t.Context(), &wire.DeleteFileRequest{
+	_, err := s.leader.Load().removeReference(s.t.Context(), &wire.DeleteFileRequest{
 		FileId: file.id, Expected: &wire.FileVersion{VolumeId: file.volumeID, Generation: file.generation},
 	})
 	return err

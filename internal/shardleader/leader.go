@@ -10,7 +10,6 @@ package shardleader
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -32,9 +30,9 @@ import (
 
 // Group is the shard's Raft group. *consensus.Group implements it.
 type Group interface {
-	Propose(ctx context.Context, command []byte) (any, error)
+	catalog.Proposer
+	catalog.Viewer
 	ConfirmLeadership(ctx context.Context) error
-	View(visit func(pebble.Reader) error) error
 }
 
 // Network reaches peers and gateways.
@@ -121,34 +119,20 @@ func (l *Leader) plan(visit func(*roster.Table)) {
 	l.Roster.Read(visit)
 }
 
-// Propose commits a command to a catalog group. The error is the group's, or the command's rejection.
-func Propose(ctx context.Context, group Group, command proto.Message) (catalog.Result, error) {
-	data, err := proto.Marshal(command)
-	if err != nil {
-		return catalog.Result{}, fmt.Errorf("encode command: %w", err)
-	}
-	outcome, err := group.Propose(ctx, data)
-	if err != nil {
-		return catalog.Result{}, err
-	}
-	result, _ := outcome.(catalog.Result)
-	return result, result.Err
-}
-
 func (l *Leader) changeHolder(ctx context.Context, volume *catalog.Volume, placement uint32, change catalogpb.ChangeHolder_Change) error {
 	if change == catalogpb.ChangeHolder_CHANGE_BEGIN_DROP {
 		if err := l.checkNoUnknownCopies(ctx, volume, volume.FindPlacement(placement)); err != nil {
 			return err
 		}
 	}
-	_, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ChangeHolder{
+	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ChangeHolder{
 		ChangeHolder: &catalogpb.ChangeHolder{VolumeId: volume.ID, Placement: placement, Change: change, ExpectedVersion: volume.Version},
 	}})
 	return err
 }
 
 func (l *Leader) updateCopies(ctx context.Context, command *catalogpb.UpdateCopies) error {
-	_, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_UpdateCopies{UpdateCopies: command}})
+	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_UpdateCopies{UpdateCopies: command}})
 	return err
 }
 
@@ -161,7 +145,7 @@ func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder) (u
 	if err := l.freeSlot(ctx, l.Shard.GetVolume(command.VolumeId)); err != nil {
 		return 0, err
 	}
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
 	return result.Placement, err
 }
 

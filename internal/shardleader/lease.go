@@ -112,12 +112,12 @@ func (t *leaseTable) waitForGateways(ctx context.Context, revocationCount uint64
 	}
 }
 
-// RemoveReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
-func (l *Leader) RemoveReference(ctx context.Context, request *wire.DeleteFileRequest) (found bool, err error) {
+// removeReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
+func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRequest) (found bool, err error) {
 	if len(request.Reference) == 0 && request.Expected == nil {
 		return false, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
 	}
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
 		RemoveReference: &catalogpb.RemoveReference{FileId: request.FileId, Reference: request.Reference, Expected: request.Expected},
 	}})
 	return result.Changed, err
@@ -125,7 +125,7 @@ func (l *Leader) RemoveReference(ctx context.Context, request *wire.DeleteFileRe
 
 // DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
 func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	found, err := l.RemoveReference(ctx, request)
+	found, err := l.removeReference(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -19,19 +19,15 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
-	if isObjectChange(request.Command.GetChangeName()) {
+	if request.Command.GetChangeName().IsObjectChange() {
 		return l.changeObject(ctx, request.Command)
 	}
 	return l.proposeName(ctx, request.Command)
 }
 
 func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 	return result.Name, err
-}
-
-func isObjectChange(change *wire.ChangeName) bool {
-	return change.GetKind() == wire.ChangeName_KIND_PUT || change.GetKind() == wire.ChangeName_KIND_DELETE
 }
 
 // beginObjectChange keeps an object from being cached until finish is called, which is also required after an error.
@@ -72,7 +68,7 @@ func (l *Leader) proposeInTerm(command *catalogpb.ShardCommand) (catalog.Result,
 	}
 	defer l.proposals.Release(1)
 	raftTerm := cmp.Or(l.RaftTerm, term)
-	result, err := Propose(raftTerm, l.Group, command)
+	result, err := catalog.Propose(raftTerm, l.Group, command)
 	if err != nil && raftTerm.Err() != nil {
 		err = newTermEndedError()
 	}

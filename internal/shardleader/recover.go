@@ -27,7 +27,7 @@ func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeR
 			return nil, link.Errorf(link.CodeInvalid, "generations of peer %016x: %v", copies.PeerId, err)
 		}
 	}
-	result, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
 	if err == nil && result.Recovery.DeletedCount > 0 {
 		err = l.leases.waitForGateways(ctx, l.Shard.GetMeta().DeleteCount)
 	}

@@ -308,7 +308,7 @@ func (l *Leader) abortStaleUploads(ctx context.Context) error {
 	l.mutex.Unlock()
 	for _, key := range stale {
 		command := &catalogpb.AbortUpload{VolumeId: key.volumeID, Generation: key.generation}
-		if _, err := Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: command}}); err != nil {
+		if _, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: command}}); err != nil {
 			return err
 		}
 	}

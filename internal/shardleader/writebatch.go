@@ -83,7 +83,7 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, error) {
 	needsRevocation, finish := false, func() {}
 	var err error
-	if isObjectChange(change) {
+	if change.IsObjectChange() {
 		needsRevocation, finish, err = l.beginObjectChange(change)
 	}
 	if err != nil || needsRevocation {
@@ -103,7 +103,7 @@ func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) error {
 	var result catalog.Result
 	if write.command != nil {
 		var err error
-		result, err = Propose(ctx, l.Group, write.command)
+		result, err = catalog.Propose(ctx, l.Group, write.command)
 		result.Err = err
 	}
 	_, err := write.finish(result)

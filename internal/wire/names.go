@@ -56,3 +56,8 @@ func ComputePrefixEnd(prefix []byte) []byte {
 	}
 	return append(prefix[:length-1:length-1], prefix[length-1]+1)
 }
+
+// IsObjectChange reports whether c replaces or deletes an object. The other kinds change only a multipart upload.
+func (c *ChangeName) IsObjectChange() bool {
+	return c.GetKind() == ChangeName_KIND_PUT || c.GetKind() == ChangeName_KIND_DELETE
+}
