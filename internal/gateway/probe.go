@@ -10,6 +10,22 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+const (
+	// minProbeDelay is the least silence before a probe, and the least time that a peer gets to answer it.
+	minProbeDelay = 25 * time.Millisecond
+	probeTimeout  = 5 * time.Second
+	// quietBytes is what a peer's uplink could have sent during a silence before the peer is probed.
+	quietBytes = 2 << 10
+	// maxProbeSampleFactor, times the probe delay, is the longest round trip that counts as a sample.
+	maxProbeSampleFactor = 8
+	// reprobeInterval is the least time between probes of a peer that stays silent.
+	reprobeInterval = 500 * time.Millisecond
+
+	// A guarded call is checked every guardInterval, and fails once its peer is silent for silenceTimeout.
+	guardInterval  = 50 * time.Millisecond
+	silenceTimeout = 3 * time.Second
+)
+
 // recordResult updates the peer's liveness from a call that the gateway did not cancel.
 func (p *peerState) recordResult(now time.Time, err error) {
 	code := link.GetCode(err)

@@ -12,12 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/admission"
 )
 
-const (
-	// segmentWindow is the number of segments that one response fetches at a time.
-	segmentWindow = 4
-	// maxInlineBytes is the size of the largest response that is built without a goroutine of its own.
-	maxInlineBytes = 256 << 10
-)
+// maxInlineBytes is the size of the largest response that is built without a goroutine of its own.
+const maxInlineBytes = 256 << 10
 
 // responseKey identifies reads that can share a fetch. It includes the number of holders so that a read that knows
 // of a new holder does not depend on a fetch that does not.
@@ -215,90 +211,4 @@ func (g *Gateway) buildResponse(ctx context.Context, shared *response) (err erro
 		verified.isHashed.Store(true)
 	}
 	return nil
-}
-
-// pendingSegment is a segment in a response's window.
-type pendingSegment struct {
-	done        chan struct{}
-	segment     *segment
-	err         error
-	bufferBytes int64
-}
-
-// streamSegments passes the segments that cover chunks to consume, in order, and fetches a window of them ahead.
-func (g *Gateway) streamSegments(ctx context.Context, shared *response, chunks chunkRange, consume func(*segment) error) error {
-	file, fetcher := shared.file, g.newFetcher(shared.file)
-	fetcher.deadline = shared.deadline
-	loadSegment := func(ctx context.Context, chunks chunkRange) (*segment, error) {
-		if shared.key.isConfirmed {
-			if cached := g.cache.getSegment(file, chunks); cached != nil {
-				return cached, nil
-			}
-		}
-		shared.hasFetched.Store(true)
-		if !g.cache.acceptsResponse(shared.key.length) {
-			fetched := newPooledSegment(file, chunks)
-			return fetched, fetcher.fetchSegment(ctx, fetched)
-		}
-		if fetched := g.fetchFromOwner(ctx, shared, chunks); fetched != nil {
-			return fetched, nil
-		}
-		fetched := newSegment(file, chunks)
-		err := fetcher.fetchSegment(ctx, fetched)
-		if err == nil {
-			g.cache.putSegment(file.id, fetched)
-		}
-		return fetched, err
-	}
-	if chunks.getPrefix(segmentChunks) == chunks && shared.spooled == nil {
-		only, err := loadSegment(ctx, chunks)
-		if err != nil {
-			return err
-		}
-		return consume(only)
-	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var window []*pendingSegment
-	var err error
-	for len(window) > 0 || (err == nil && chunks.first < chunks.end) {
-		if err == nil && chunks.first < chunks.end && len(window) < segmentWindow {
-			next, pending := chunks.getPrefix(segmentChunks), &pendingSegment{done: make(chan struct{})}
-			if shared.spooled != nil {
-				pending.bufferBytes = next.getPlainLength(file.size)
-			}
-			// Only a response that holds no buffer waits for one, so responses cannot deadlock.
-			isAdmitted := pending.bufferBytes == 0 || g.fetchBuffers.TryAcquire(pending.bufferBytes)
-			if !isAdmitted && len(window) == 0 {
-				if err := g.fetchBuffers.Acquire(ctx, pending.bufferBytes); err != nil {
-					return fmt.Errorf("%w: %w", ErrUnavailable, err)
-				}
-				isAdmitted = true
-			}
-			if isAdmitted {
-				chunks.first, window = next.end, append(window, pending)
-				g.startGoroutine(func() {
-					pending.segment, pending.err = loadSegment(ctx, next)
-					close(pending.done)
-				})
-				continue
-			}
-		}
-		oldest := window[0]
-		window[0], window = nil, window[1:]
-		<-oldest.done
-		if err == nil {
-			if err = oldest.err; err == nil {
-				err = consume(oldest.segment)
-			}
-		}
-		if oldest.bufferBytes > 0 {
-			g.fetchBuffers.Release(oldest.bufferBytes)
-		}
-		if err != nil {
-			cancel()
-		}
-	}
-	return err
 }

@@ -17,15 +17,6 @@ const (
 	initialTailLatency = 10 * time.Millisecond
 	minTailLatency     = 4 * time.Millisecond
 	maxTailLatency     = 400 * time.Millisecond
-	// minProbeDelay is the least silence before a probe, and the least time that a peer gets to answer it.
-	minProbeDelay = 25 * time.Millisecond
-	probeTimeout  = 5 * time.Second
-	// quietBytes is what a peer's uplink could have sent during a silence before the peer is probed.
-	quietBytes = 2 << 10
-	// maxProbeSampleFactor, times the probe delay, is the longest round trip that counts as a sample.
-	maxProbeSampleFactor = 8
-	// reprobeInterval is the least time between probes of a peer that stays silent.
-	reprobeInterval = 500 * time.Millisecond
 
 	// Each fetch earns one hedge token, and a hedge on latency costs hedgeCost.
 	hedgeCost      = 16
@@ -45,10 +36,6 @@ const (
 
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
-
-	// A guarded call is checked every guardInterval, and fails once its peer is silent for silenceTimeout.
-	guardInterval  = 50 * time.Millisecond
-	silenceTimeout = 3 * time.Second
 )
 
 // tier orders holders before their cost does.

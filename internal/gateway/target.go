@@ -75,27 +75,27 @@ func (rule spread) countDeficit(targets []*uploadTarget) int {
 	return max(rule.groupCount-actual.groupCount, 0) + max(rule.zoneCount-actual.zoneCount, 0) + max(rule.networkCount-actual.networkCount, 0)
 }
 
-// prioritizeLeaders makes the targets that are behind those that will meet the rule first yield to them. Where targets
+// prioritizeFastest makes the other targets yield to those that will meet the rule first. Where targets
 // share a bottleneck, that brings the acknowledgement forward; elsewhere a yielding target can still overtake.
-func (rule spread) prioritizeLeaders(targets []*uploadTarget) {
+func (rule spread) prioritizeFastest(targets []*uploadTarget) {
 	progress := make(map[*uploadTarget]int64, len(targets))
 	for _, target := range targets {
-		// Counting the parts in flight keeps equally fast targets from taking turns as leaders.
+		// Counting the parts in flight keeps equally fast targets from taking turns at yielding.
 		if progress[target] = target.writtenPartCount.Load(); !target.isYielding.Load() {
 			progress[target] += partWindow - 1
 		}
 	}
 	slices.SortStableFunc(targets, func(left, right *uploadTarget) int { return cmp.Compare(progress[left], progress[right]) })
-	// The leaders are those that remain when every target that the rule can spare is removed, slowest first.
-	leaders := targets
+	// The fastest are those that remain when every target that the rule can spare is removed, slowest first.
+	fastest := targets
 	for _, target := range targets {
-		others := slices.DeleteFunc(slices.Clone(leaders), func(leader *uploadTarget) bool { return leader == target })
+		others := slices.DeleteFunc(slices.Clone(fastest), func(other *uploadTarget) bool { return other == target })
 		if rule.countDeficit(others) == 0 {
-			leaders = others
+			fastest = others
 		}
 	}
 	for _, target := range targets {
-		// Until every leader has written a part, the order says nothing about speed.
-		target.isYielding.Store(leaders[0].writtenPartCount.Load() > 0 && !slices.Contains(leaders, target))
+		// Until each of the fastest has written a part, the order says nothing about speed.
+		target.isYielding.Store(fastest[0].writtenPartCount.Load() > 0 && !slices.Contains(fastest, target))
 	}
 }

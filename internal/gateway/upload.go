@@ -283,7 +283,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			}
 		}
 		if s.sealer.upload.Size > maxBufferedBytes {
-			s.rule.prioritizeLeaders(slices.Concat(status.synced, status.healthy))
+			s.rule.prioritizeFastest(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
 		select {
