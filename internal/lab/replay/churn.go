@@ -9,8 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

@@ -20,10 +20,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
-const (
-	// maxFileCount is the number of distinct files in a run.
-	maxFileCount = 16 << 20
-)
+// maxFileCount is the number of distinct files in a run.
+const maxFileCount = 16 << 20
 
 // contentSource makes file n the bytes at offset n of one random buffer, so checking a body is a plain comparison.
 type contentSource struct {
