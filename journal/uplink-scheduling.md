@@ -71,6 +71,10 @@ One deadline for all files below 256 KiB is the untried remedy.
 We first planned a queue in the peer's read handler. It would have needed a timer, and a rule for connections that are blocked. The link's
 send queue already handles those, so the order is there.
 
+Ranking late responses last without a bound was a mistake that the review found: an uplink that stays saturated never sends them, the fetch
+times out after a minute, and a file with one reachable holder is unreadable. A deadline is now extended once, by 40 s. The figures on this page predate
+that. In an overload of more than 40 s, clients that keep waiting will cost more misses than the tables show.
+
 ## Overload and recovery
 
 Four times the archive's load, 2.8 times the roofline, for 12 s. Cells are the misses of the reads that began in each 6 s.

@@ -12,9 +12,10 @@ import (
 const (
 	// maxDeadline bounds the distance of a deadline from the present, in both directions.
 	maxDeadline = time.Hour
-	// lateOffset is added to a deadline that has passed, which puts it after all that can still be met. Otherwise an
-	// overload would make every response late.
-	lateOffset = 4 * maxDeadline
+	// lateOffset is added once to a deadline that has passed, so that the response yields to those that can still be in
+	// time. Otherwise an overload would make every response late. It is below a gateway's fetch timeout, so a file on a
+	// saturated holder stays readable.
+	lateOffset = 40 * time.Second
 
 	foregroundLaneMask = (1<<sizeClassCount - 1) << firstForegroundLane
 )
@@ -67,7 +68,10 @@ func (q *sendQueue) postponeLateMessages() time.Time {
 		if !late.deadline.Equal(earliest) {
 			late = late.next
 		}
-		late.deadline = late.deadline.Add(lateOffset)
+		if late.isPostponed {
+			return earliest
+		}
+		late.deadline, late.isPostponed = late.deadline.Add(lateOffset), true
 		if late.sentSize == 0 {
 			q.unlink(late)
 			q.insert(late)

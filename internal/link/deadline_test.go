@@ -12,25 +12,28 @@ import (
 )
 
 func TestQueueSendsEarliestDeadlineFirstAndLateMessagesLast(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		minutes := rapid.SliceOfNDistinct(rapid.IntRange(-50, 50).Filter(func(m int) bool { return m != 0 }), 1, 20, rapid.ID).Draw(t, "minutes")
-		var queue sendQueue
-		var actual []int
-		for index, minute := range minutes {
-			m := newTestMessage(uint32(index), false, make([]byte, rapid.IntRange(maxSmallMessageSize+1, 100_000).Draw(t, "size")))
-			m.deadline = time.Now().Add(time.Duration(minute) * time.Minute)
-			queue.push(m)
-		}
-		for queue.getDemand() != (demand{}) {
-			queue.postponeLateMessages()
-			queue.fill(new(batch), minBatchSize, true, func(m *message) { actual = append(actual, minutes[m.callID]) })
-		}
-		slices.Sort(minutes)
-		lateCount, _ := slices.BinarySearch(minutes, 0)
-		if expected := slices.Concat(minutes[lateCount:], minutes[:lateCount]); !slices.Equal(actual, expected) || queue.size != 0 {
-			t.Fatalf("deadlines were sent in order %v, and %d bytes remain; expected %v and 0", actual, queue.size, expected)
-		}
-	})
+	rapid.Check(t, func(t *rapid.T) { rapid.SyncTest(t, checkDeadlineOrder) })
+}
+
+// checkDeadlineOrder draws deadlines that are less than lateOffset apart.
+func checkDeadlineOrder(t *rapid.T) {
+	offsets := rapid.SliceOfNDistinct(rapid.IntRange(-19, 19).Filter(func(m int) bool { return m != 0 }), 1, 20, rapid.ID).Draw(t, "offsets")
+	var queue sendQueue
+	var actual []int
+	for index, offset := range offsets {
+		m := newTestMessage(uint32(index), false, make([]byte, rapid.IntRange(maxSmallMessageSize+1, 100_000).Draw(t, "size")))
+		m.deadline = time.Now().Add(time.Duration(offset) * time.Second)
+		queue.push(m)
+	}
+	for queue.getDemand() != (demand{}) {
+		queue.postponeLateMessages()
+		queue.fill(new(batch), minBatchSize, true, func(m *message) { actual = append(actual, offsets[m.callID]) })
+	}
+	slices.Sort(offsets)
+	lateCount, _ := slices.BinarySearch(offsets, 0)
+	if expected := slices.Concat(offsets[lateCount:], offsets[:lateCount]); !slices.Equal(actual, expected) || queue.size != 0 {
+		t.Fatalf("deadlines were sent in order %v, and %d bytes remain; expected %v and 0", actual, queue.size, expected)
+	}
 }
 
 func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
@@ -55,7 +58,7 @@ func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
 		var backlog sync.WaitGroup
 		for index := range 100 {
 			// Each of two connections has 2.5 s of late responses, and 2.5 s of responses with distant deadlines.
-			backlog.Go(func() { call(ctx, index%2, int8(index/2%2*120-60), false) })
+			backlog.Go(func() { call(ctx, index%2, int8(index/2%2*30-15), false) })
 		}
 		time.Sleep(time.Second / 4)
 		const transferTime = time.Second * responseSize / rate
@@ -83,3 +86,31 @@ func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
 type testDeadline int32
 
 func (d testDeadline) GetDeadlineMs() int32 { return int32(d) }
+
+func TestSaturatedUplinkSendsLateResponseWithinLateOffset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, responseSize = 100_000, 10_000
+		handler := CallerFunc(func(_ context.Context, request Request) (Response, error) {
+			return Response{Payload: make([]byte, responseSize), deadline: getResponseDeadline(testDeadline(int8(request.Header[0])) * 1000)}, nil
+		})
+		_, remote := startPipeConn(t, Options{Uplink: NewUplink(rate), Handler: handler})
+		caller := startPlainConn(t, remote, Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+		var readers sync.WaitGroup
+		for range 5 {
+			readers.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = caller.Call(ctx, Request{Header: []byte{2}})
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		startedAt, lateSeconds := time.Now(), int8(-1)
+		_, err := caller.Call(ctx, Request{Header: []byte{byte(lateSeconds)}})
+		if elapsed := time.Since(startedAt); err != nil || elapsed < 30*time.Second {
+			t.Errorf("the late call returned %v after %v; expected success after it yielded for 30s or more", err, elapsed)
+		}
+		cancel()
+		readers.Wait()
+	})
+}

@@ -23,7 +23,8 @@ type message struct {
 	incoming *incomingCall
 	isPooled bool
 	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
-	deadline time.Time
+	deadline    time.Time
+	isPostponed bool
 
 	previous, next *message
 	sentSize       int
