@@ -23,8 +23,6 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// missedHeartbeatCount is the number of silent heartbeat intervals after which a gateway closes a connection.
-	missedHeartbeatCount = 3
 	// archiveMeanFileSize is the mean file size for which the default volume size is chosen.
 	archiveMeanFileSize = 1_500_000
 	minVolumeBytes      = 64 << 10
@@ -128,7 +126,7 @@ func (o *Options) ConvertToRealDuration(traceDuration time.Duration) time.Durati
 
 // GetDetectionTime returns the real time for which a silent departure goes unnoticed.
 func (o *Options) GetDetectionTime() time.Duration {
-	return missedHeartbeatCount * o.Settings.GetHeartbeatInterval()
+	return wire.SilenceIntervals * o.Settings.GetHeartbeatInterval()
 }
 
 // metadata is the content of replay.json, which lies beside cluster.json.
