@@ -12,7 +12,7 @@ import (
 type wholeFile struct {
 	target record
 	data   []byte
-	// write is set for a file that is stored with the others. A file that the pack already has is appended alone.
+	// write is set for a file that is part of the shared write. Any other file is appended alone.
 	write *write
 	err   error
 }
@@ -63,7 +63,8 @@ func splitFiles(request *wire.AppendFilesRequest, payload []byte) ([]wholeFile, 
 	return files, verifyPayload(payload, request.PayloadCrc32C)
 }
 
-// appendNewFiles stores the files of which the pack has no copy, and sets their write and err fields.
+// appendNewFiles stores the files of which the pack has no copy, and sets their write and err fields. If the files do
+// not fit together, it stores none and leaves those fields nil.
 func (p *pack) appendNewFiles(files []wholeFile) {
 	p.writeMu.RLock()
 	defer p.writeMu.RUnlock()
@@ -93,6 +94,9 @@ func (p *pack) appendNewFiles(files []wholeFile) {
 			file.err = requests[index].err
 		}
 		p.endPart(file.write, 0, true, file.err)
+		if link.GetCode(err) == link.CodeFull {
+			file.write, file.err = nil, nil
+		}
 	}
 }
 

@@ -75,9 +75,24 @@ func TestAppendFilesRefusesInvalidRequests(t *testing.T) {
 		_, err := f.AppendFiles(request, payload)
 		f.expectCode(err, test.expected)
 	}
-	f.SetQuota(f.GetHealth().UsedBytes + 1000)
-	f.expectCode(f.appendFiles(makeFile(3, 3, 600), makeFile(4, 4, 600))[1], link.CodeFull)
 	f.expectInventory(1, 2)
+}
+
+func TestAppendFilesStoresTheFilesThatFitTheQuota(t *testing.T) {
+	f := newFixture(t)
+	f.storeFiles(makeFile(1, 1, 100))
+	quotaBytes := f.GetHealth().UsedBytes + 10_000
+	f.SetQuota(quotaBytes)
+	files := []testFile{makeFile(2, 2, 20_000), makeFile(3, 3, 6000), makeFile(4, 4, 6000), makeFile(5, 5, 100)}
+	expectedCodes := []link.Code{link.CodeFull, link.CodeOK, link.CodeFull, link.CodeOK}
+	for index, err := range f.appendFiles(files...) {
+		f.expectCode(err, expectedCodes[index])
+	}
+	usedBytes, writeCount := f.GetHealth().UsedBytes, f.writeCount.Load()
+	f.expectTrue(usedBytes <= quotaBytes && writeCount == 0, "%d of %d bytes are used, and %d writes are registered", usedBytes, quotaBytes, writeCount)
+	f.losePower(1)
+	f.expectInventory(1, 3, 5)
+	f.expectFiles(files[1], files[3])
 }
 
 // TestAppendFilesSurvivesEveryFault interrupts two concurrent writers at each disk operation in turn: once with an
