@@ -72,12 +72,26 @@ func (g *Gateway) ChangeName(ctx context.Context, shardIndex uint32, change *wir
 		return nil, err
 	}
 	// The queue may still encode the change after a timeout, when the caller is free to modify it.
-	request := &wire.ShardWrite{Write: &wire.ShardWrite_ChangeName{ChangeName: proto.CloneOf(change)}}
+	copied, err := copyThroughEncoding(change)
+	if err != nil {
+		return nil, fmt.Errorf("encode the change of key %q in bucket %q: %w", change.Key, change.Bucket, err)
+	}
+	request := &wire.ShardWrite{Write: &wire.ShardWrite_ChangeName{ChangeName: copied}}
 	result, err := shards[shardIndex].writes.submitWrite(ctx, &queuedWrite{request: request, method: wire.ApplyName.Name}, timeout)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return result.GetChangeName(), nil
+}
+
+// copyThroughEncoding fails for a change that has invalid UTF-8 in a string field, which would fail its whole batch.
+func copyThroughEncoding(change *wire.ChangeName) (*wire.ChangeName, error) {
+	encoded, err := proto.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	copied := &wire.ChangeName{}
+	return copied, proto.Unmarshal(encoded, copied)
 }
 
 // submitWrite waits for a write's result. After an error, the write may still be applied.

@@ -92,6 +92,31 @@ func TestConcurrentUploadsShareCalls(t *testing.T) {
 	})
 }
 
+func TestNameChangeWithInvalidUTF8FailsNoOtherWrite(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.leader.latency.Store(int64(time.Millisecond))
+		keys := []string{"first", "second", "\xff", "third"}
+		wire.WriteBatch.Handle(c.leader.mux, func(_ context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+			response := &wire.WriteBatchResponse{}
+			for range request.Writes {
+				response.Results = append(response.Results, &wire.ShardWriteResult{ChangeName: &wire.NameResult{}})
+			}
+			return response, nil
+		})
+		var changes sync.WaitGroup
+		for _, key := range keys {
+			changes.Go(func() {
+				_, err := g.ChangeName(t.Context(), 0, &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: "bucket", Key: key}, time.Minute)
+				if isInvalid := key == "\xff"; (err != nil) != isInvalid {
+					t.Errorf("the change of key %q returned %v", key, err)
+				}
+			})
+			time.Sleep(time.Microsecond) // The first change is in flight while the others queue for one batch.
+		}
+		changes.Wait()
+	})
+}
+
 func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const peerLatency = 200 * time.Millisecond
