@@ -25,9 +25,11 @@ type Status struct {
 	MeanCountedCopies float64 `json:"mean_counted_copies"`
 	MaxCountedCopies  int64   `json:"max_counted_copies"`
 	// OverLimitFiles counts the files above the copy limit because a returning copy cannot be dropped yet.
-	OverLimitFiles   int64 `json:"over_limit_files"`
-	ActiveTransfers  int64 `json:"active_transfers"`
-	AcceptingUploads bool  `json:"accepting_uploads"`
+	OverLimitFiles  int64 `json:"over_limit_files"`
+	ActiveTransfers int64 `json:"active_transfers"`
+	// ChurnGroupsAccepting counts the churn groups with an online peer that has space for new files.
+	ChurnGroupsAccepting int64 `json:"churn_groups_accepting"`
+	AcceptingUploads     bool  `json:"accepting_uploads"`
 }
 
 // CopyList is the body of GET /v1/files/{sha256}/copies.

@@ -37,7 +37,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Fewer than three churn groups are online."
+          summary: "Fewer than three churn groups are online with free space."
       - alert: HoldfastUploadsRefused
         expr: sum by (reason) (rate(holdfast_gateway_upload_refusals_total{reason=~"unavailable|catalog|overloaded"}[10m])) > 0.01
         for: 10m

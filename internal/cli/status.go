@@ -36,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 func formatStatus(status client.Status) string {
 	uploads := "accepted"
 	if !status.AcceptingUploads {
-		uploads = fmt.Sprintf("refused: fewer than %d churn groups accept copies", wire.AcknowledgementGroups)
+		uploads = fmt.Sprintf("refused: %d churn groups have an online peer with free space; %d are needed", status.ChurnGroupsAccepting, wire.AcknowledgementGroups)
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)

@@ -61,7 +61,7 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 	}}
 	c.directory.Settings.ShardCount = 2
 	for shard := range uint64(2) {
-		c.shards = append(c.shards, &wire.ShardUsage{Incarnation: shard + 1, Status: &wire.ShardStatus{ChurnGroupsOnline: 3}, StoredBytes: map[uint64]int64{}})
+		c.shards = append(c.shards, &wire.ShardUsage{Incarnation: shard + 1, Status: &wire.ShardStatus{ChurnGroupsAccepting: 3}, StoredBytes: map[uint64]int64{}})
 	}
 	for index := range peerCount {
 		zone, network := int32(index%24-11)*60, fmt.Sprint("isp-", index/24%200)

@@ -67,7 +67,7 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	var risks []*wire.VolumeAtRisk
 	for _, shard := range shards {
 		status := shard.GetStatus()
-		o.AcceptingUploads = o.AcceptingUploads && status.GetChurnGroupsOnline() >= wire.AcknowledgementGroups
+		o.AcceptingUploads = o.AcceptingUploads && status.GetChurnGroupsAccepting() >= wire.AcknowledgementGroups
 		o.FileCount += status.GetFileCount()
 		o.FileBytes += status.GetFileBytes()
 		o.OverLimitFiles += status.GetOverLimitFiles()

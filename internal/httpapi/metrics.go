@@ -93,8 +93,9 @@ func listClusterMetrics(status client.Status) []prometheus.Metric {
 	metrics := []prometheus.Metric{
 		newGauge("peers_online", "Peers that are online.", status.PeersOnline),
 		newGauge("peers_known", "Peers on record.", status.PeersKnown),
-		newGauge("churn_groups_online", "Churn groups with an online peer that accepts copies.", status.ChurnGroupsOnline),
-		newGauge("accepting_uploads", "1 when enough churn groups are online for uploads.", convertBool(status.AcceptingUploads)),
+		newGauge("churn_groups_online", "Churn groups with an online peer.", status.ChurnGroupsOnline),
+		newGauge("churn_groups_accepting", "Churn groups with an online peer that has space for new files.", status.ChurnGroupsAccepting),
+		newGauge("accepting_uploads", "1 when enough churn groups have space for new files.", convertBool(status.AcceptingUploads)),
 		newGauge("files", "Stored files.", status.FileCount),
 		newGauge("stored_bytes", "Sum of the files' sizes, each counted once.", status.StoredBytes),
 		newGauge("volumes", "Volumes.", status.VolumeCount),

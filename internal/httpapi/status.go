@@ -29,10 +29,11 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 	var countedCopies int64
 	for index, shard := range shards {
 		if index == 0 {
-			status.PeersOnline, status.ChurnGroupsOnline = shard.PeersOnline, shard.ChurnGroupsOnline
+			status.PeersOnline, status.ChurnGroupsOnline, status.ChurnGroupsAccepting = shard.PeersOnline, shard.ChurnGroupsOnline, shard.ChurnGroupsAccepting
 		}
 		status.PeersOnline = min(status.PeersOnline, shard.PeersOnline)
 		status.ChurnGroupsOnline = min(status.ChurnGroupsOnline, shard.ChurnGroupsOnline)
+		status.ChurnGroupsAccepting = min(status.ChurnGroupsAccepting, shard.ChurnGroupsAccepting)
 		status.PeersKnown = max(status.PeersKnown, shard.PeersKnown)
 		status.MaxCountedCopies = max(status.MaxCountedCopies, shard.MaxCountedCopies)
 		status.FileCount += shard.FileCount
@@ -52,7 +53,7 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 		}
 	}
 	status.UnreachableFiles = status.FilesByReachableCopies[0]
-	status.AcceptingUploads = status.ChurnGroupsOnline >= wire.AcknowledgementGroups
+	status.AcceptingUploads = status.ChurnGroupsAccepting >= wire.AcknowledgementGroups
 	if status.FileCount > 0 {
 		status.MeanCountedCopies = float64(countedCopies) / float64(status.FileCount)
 	}

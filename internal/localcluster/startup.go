@@ -123,7 +123,7 @@ func (c *Cluster) startPeers(ctx context.Context) error {
 			return fmt.Errorf("%d of %d peers are online", status.PeersOnline, startedCount)
 		}
 		if canAcceptUploads && !status.AcceptingUploads {
-			return fmt.Errorf("%d churn groups accept copies; uploads need %d", status.ChurnGroupsOnline, wire.AcknowledgementGroups)
+			return fmt.Errorf("%d churn groups accept copies; uploads need %d", status.ChurnGroupsAccepting, wire.AcknowledgementGroups)
 		}
 		return nil
 	})

@@ -45,7 +45,7 @@ type search struct {
 // spread includes it until it reports that it is full and stops accepting.
 func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 	population := p.population
-	if groupCount := population.countAcceptingGroups(); groupCount < RequiredGroupCount {
+	if groupCount := population.CountAcceptingGroups(); groupCount < RequiredGroupCount {
 		return nil, fmt.Errorf("a volume needs accepting peers in %d churn groups, but %d accepting peers in %d churn groups are online",
 			RequiredGroupCount, len(population.candidates), groupCount)
 	}

@@ -233,8 +233,8 @@ func (p *Population) CountOnline() int { return p.onlineCount }
 // CountOnlineGroups returns the number of churn groups that have an online peer.
 func (p *Population) CountOnlineGroups() int { return p.onlineGroups.distinctCount }
 
-// countAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
-func (p *Population) countAcceptingGroups() int { return p.candidateGroups.distinctCount }
+// CountAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
+func (p *Population) CountAcceptingGroups() int { return p.candidateGroups.distinctCount }
 
 // GetRequiredSpread returns how many zones and networks acknowledged copies must span: 2 if the accepting online
 // peers span that many, else 1.

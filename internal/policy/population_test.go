@@ -103,7 +103,7 @@ func TestRequiredSpreadCountsAcceptingOnlinePeers(t *testing.T) {
 	checkSpread(2, 1)
 	population.SetAccepting(other, false)
 	checkSpread(1, 1)
-	if population.CountOnline() != 2 || population.CountOnlineGroups() != 2 || population.countAcceptingGroups() != 1 {
+	if population.CountOnline() != 2 || population.CountOnlineGroups() != 2 || population.CountAcceptingGroups() != 1 {
 		t.Error("a peer that is not accepting must count as online, and not as accepting")
 	}
 }

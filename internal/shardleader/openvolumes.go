@@ -77,7 +77,12 @@ func (l *Leader) reserveVolume(table *roster.Table, request *wire.BeginUploadReq
 	}
 	if volume == nil || volume.isBusy() && len(l.openVolumes) < maxOpenVolumes {
 		var err error
-		if volume, err = l.createVolume(table, max(limit, sealedSize), request.LatePeerIds); err != nil {
+		volume, err = l.createVolume(table, max(limit, sealedSize), request.LatePeerIds)
+		if err != nil && sealedSize < limit {
+			// Peers without capacity for a whole volume may have capacity for this file.
+			volume, err = l.createVolume(table, sealedSize, request.LatePeerIds)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

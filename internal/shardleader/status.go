@@ -27,6 +27,7 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	l.Roster.Read(func(table *roster.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
 		status.ChurnGroupsOnline = int64(table.Population.CountOnlineGroups())
+		status.ChurnGroupsAccepting = int64(table.Population.CountAcceptingGroups())
 	})
 	return status, nil
 }

@@ -1459,8 +1459,10 @@ type ShardStatus struct {
 	ActiveTransfers int64 `protobuf:"varint,11,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
 	PeersOnline     int64 `protobuf:"varint,12,opt,name=peers_online,json=peersOnline,proto3" json:"peers_online,omitempty"`
 	PeersKnown      int64 `protobuf:"varint,13,opt,name=peers_known,json=peersKnown,proto3" json:"peers_known,omitempty"`
-	// Churn groups that have an online peer which accepts copies.
+	// Churn groups that have an online peer.
 	ChurnGroupsOnline int64 `protobuf:"varint,14,opt,name=churn_groups_online,json=churnGroupsOnline,proto3" json:"churn_groups_online,omitempty"`
+	// Churn groups that have an online peer which accepts copies.
+	ChurnGroupsAccepting int64 `protobuf:"varint,31,opt,name=churn_groups_accepting,json=churnGroupsAccepting,proto3" json:"churn_groups_accepting,omitempty"`
 	// Sum of the files' plaintext sizes, each counted once.
 	FileBytes     int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1595,6 +1597,13 @@ func (x *ShardStatus) GetChurnGroupsOnline() int64 {
 	return 0
 }
 
+func (x *ShardStatus) GetChurnGroupsAccepting() int64 {
+	if x != nil {
+		return x.ChurnGroupsAccepting
+	}
+	return 0
+}
+
 func (x *ShardStatus) GetFileBytes() int64 {
 	if x != nil {
 		return x.FileBytes
@@ -1724,7 +1733,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xfe\x04\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb4\x05\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -1742,7 +1751,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fpeers_online\x18\f \x01(\x03R\vpeersOnline\x12\x1f\n" +
 	"\vpeers_known\x18\r \x01(\x03R\n" +
 	"peersKnown\x12.\n" +
-	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x12\x1d\n" +
+	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x124\n" +
+	"\x16churn_groups_accepting\x18\x1f \x01(\x03R\x14churnGroupsAccepting\x12\x1d\n" +
 	"\n" +
 	"file_bytes\x18\x1e \x01(\x03R\tfileBytesB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 

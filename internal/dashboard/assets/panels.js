@@ -16,7 +16,7 @@ export function assessHealth(overview) {
   const { missing_shards: shards, missing_gateways: gateways } = overview;
   if (shards) return ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`];
   if (unreachableCount) return ["critical", `${formatQuantity(unreachableCount, "file")} unreachable`];
-  if (!overview.accepting_uploads) return ["critical", "Uploads refused: fewer than 3 churn groups are online"];
+  if (!overview.accepting_uploads) return ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"];
   if (overview.files_at_risk) return ["warning", `All files readable, ${formatCount(overview.files_at_risk)} at risk`];
   if (gateways) return ["warning", `No answer from gateway ${gateways.join(", ")}; read counts are partial`];
   if (overview.over_limit_files) return ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`];
