@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -65,23 +67,34 @@ var Problems = []string{
 	wire.ProblemLost, wire.ProblemUnreachable, wire.ProblemBadCopy, wire.ProblemBelowFloor, wire.ProblemFewGroups, wire.ProblemOverLimit,
 }
 
-// CheckFiles classifies every file. It fails if a shard has no leader.
+// CheckFiles classifies every file, and logs its progress. It fails if a shard has no leader.
 func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckReport, error) {
 	directory, err := s.GetDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
+		if options.Verify {
+			return link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
+		}
+		return s.getShardLeader(shard)
+	})
+}
+
+func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
+	// One verified page can take minutes, so progress is logged by time instead of after each page.
+	var finishedShardCount, checkedFileCount atomic.Int64
+	defer startProgressReports(func() {
+		logger.Info("checking", "checked_files", checkedFileCount.Load(), "finished_shards", finishedShardCount.Load(), "shards", shardCount)
+	})()
 	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}
 	for _, problem := range Problems {
 		report.ProblemCounts[problem] = 0
 	}
 	// One finding beyond the limit shows that there is another page.
 	var findings []*wire.Finding
-	for shard := range directory.Settings.ShardCount {
-		leader := s.getShardLeader(shard)
-		if options.Verify {
-			leader = link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
-		}
+	for shard := range shardCount {
+		leader := getLeader(shard)
 		request := &wire.CheckShardRequest{Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation, Verify: options.Verify}
 		for isLast := false; !isLast; {
 			request.MaxFindings = uint32(options.Limit + 1 - len(findings))
@@ -89,12 +102,13 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 			if err != nil {
 				return nil, fmt.Errorf("check shard %d: %w", shard, err)
 			}
-			report.FileCount += page.FileCount
+			report.FileCount = checkedFileCount.Add(page.FileCount)
 			for problem, count := range page.ProblemCounts {
 				report.ProblemCounts[problem] += count
 			}
 			findings, request.FirstVolumeId, isLast = append(findings, page.Findings...), page.NextVolumeId, page.NextVolumeId == 0
 		}
+		finishedShardCount.Add(1)
 	}
 	if len(findings) > options.Limit {
 		findings = findings[:options.Limit]
