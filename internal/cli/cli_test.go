@@ -166,7 +166,7 @@ func TestDataDirectoryExpandsTilde(t *testing.T) {
 
 func TestParseTimeZone(t *testing.T) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.FixedZone("", 2*3600))
-	for text, expected := range map[string]int32{"0": 0, "-8": -480, "5.75": 345, "+05:30": 330, "-00:30": -30, "UTC-3:30": -210, "local": 120} {
+	for text, expected := range map[string]int32{"0": 0, "-8": -480, "5.75": 345, "+05:30": 330, "-00:30": -30, "UTC-3:30": -210, "local": 120, "-12": -720, "+14:00": 840} {
 		if minutes, err := parseTimeZone(text, now); err != nil || *minutes != expected {
 			t.Errorf("time zone %q is %v, %v; expected %d minutes", text, minutes, err, expected)
 		}
@@ -174,7 +174,7 @@ func TestParseTimeZone(t *testing.T) {
 	if minutes, err := parseTimeZone("", now); minutes != nil || err != nil {
 		t.Errorf("the empty time zone is %v, %v; expected nil", minutes, err)
 	}
-	for _, text := range []string{"NaN", "25", "5:60", "east"} {
+	for _, text := range []string{"NaN", "Inf", "25", "-12:01", "14.25", "5:60", "east"} {
 		if _, err := parseTimeZone(text, now); err == nil {
 			t.Errorf("time zone %q was accepted", text)
 		}

@@ -19,10 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const (
-	maxTimeZoneHours = 24
-	localTimeZone    = "local"
-)
+const localTimeZone = "local"
 
 // limitFlags are the settings that can change while a peer runs.
 type limitFlags struct {
@@ -73,7 +70,7 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	flags.IntVar(&f.linkCount, "gateway-links", 2, "gateways to stay connected to; at least 2 are used")
 	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
 	cobra.CheckErr(flags.MarkHidden("send-delay"))
-	requireFlags(command, "data-directory")
+	cliutil.RequireFlags(command, "data-directory")
 	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
 
@@ -149,10 +146,12 @@ func parseTimeZone(text string, now time.Time) (*int32, error) {
 		minutes, _ = strconv.ParseFloat(match[2], 64) // The pattern admits only digits.
 	}
 	hours, err := strconv.ParseFloat(hoursText, 64)
-	if err != nil || math.IsNaN(hours) || math.Abs(hours) > maxTimeZoneHours {
-		return nil, cliutil.UsageErrorf("--time-zone is %q; expected a UTC offset such as -8, 5.5 or +05:30", text)
+	offset := math.Round(hours*60 + math.Copysign(minutes, hours))
+	if err != nil || math.IsNaN(offset) || offset < wire.MinTimeZoneMinutes || offset > wire.MaxTimeZoneMinutes {
+		return nil, cliutil.UsageErrorf("--time-zone is %q; expected a UTC offset from %+d to %+d, such as -8, 5.5 or +05:30",
+			text, wire.MinTimeZoneMinutes/60, wire.MaxTimeZoneMinutes/60)
 	}
-	return new(int32(math.Round(hours*60 + math.Copysign(minutes, hours)))), nil
+	return new(int32(offset)), nil
 }
 
 func newInspectCommand() *cobra.Command {

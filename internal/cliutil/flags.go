@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -17,6 +18,22 @@ import (
 
 // FormatBytes returns a size such as "1.5 GB".
 func FormatBytes(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
+
+// RequireFlags makes command fail unless each named flag differs from its default, which must be empty. It sets
+// command.PreRunE, so a PersistentPreRunE can first supply values from a configuration file.
+func RequireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		command.Flags().Lookup(name).Usage += " (required)"
+	}
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if flag := command.Flags().Lookup(name); flag.Value.String() == flag.DefValue {
+				return fmt.Errorf("--%s is required", name)
+			}
+		}
+		return nil
+	}
+}
 
 // Path is a flag value that replaces a leading "~" by the home directory. No shell does that in --flag=~/path, in a
 // configuration file or on Windows.

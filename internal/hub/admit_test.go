@@ -147,7 +147,7 @@ func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
 	largest := &wire.PeerPresence{
 		PeerId: 1, Online: true, BootId: 1, ConnectionId: 1,
 		Spec: &wire.PeerSpec{
-			Name: label, Network: label, TimeZoneMinutes: proto.Int32(maxTimeZoneMinutes),
+			Name: label, Network: label, TimeZoneMinutes: proto.Int32(wire.MaxTimeZoneMinutes),
 			QuotaBytes: wire.MaxDeclaredBytes, UplinkBytesPerSecond: wire.MaxDeclaredBytes,
 		},
 		Health: &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: wire.MaxDeclaredBytes, InventoryVersion: math.MaxUint64},

@@ -12,11 +12,9 @@ import (
 )
 
 const (
-	maxLabelBytes      = 64
-	minTimeZoneMinutes = -12 * 60
-	maxTimeZoneMinutes = 14 * 60
-	ipv4PrefixBits     = 24
-	ipv6PrefixBits     = 48
+	maxLabelBytes  = 64
+	ipv4PrefixBits = 24
+	ipv6PrefixBits = 48
 )
 
 // normalizeSpec validates spec and returns a copy that has a network and no unknown fields.
@@ -31,9 +29,9 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 		return nil, err
 	}
 	switch minutes := spec.GetTimeZoneMinutes(); {
-	case minutes < minTimeZoneMinutes || minutes > maxTimeZoneMinutes:
+	case minutes < wire.MinTimeZoneMinutes || minutes > wire.MaxTimeZoneMinutes:
 		return nil, link.Errorf(link.CodeInvalid,
-			"time_zone_minutes is %d; expected %d to %d", minutes, minTimeZoneMinutes, maxTimeZoneMinutes)
+			"time_zone_minutes is %d; expected %d to %d", minutes, wire.MinTimeZoneMinutes, wire.MaxTimeZoneMinutes)
 	case spec.QuotaBytes < 0 || spec.QuotaBytes > wire.MaxDeclaredBytes:
 		return nil, link.Errorf(link.CodeInvalid, "quota_bytes is %d; expected 0 to %d", spec.QuotaBytes, int64(wire.MaxDeclaredBytes))
 	case spec.UplinkBytesPerSecond < 0 || spec.UplinkBytesPerSecond > wire.MaxDeclaredBytes:
