@@ -13,7 +13,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/identity"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -92,7 +91,7 @@ func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) error {
 	}
 	defer backup.Close()
 	directory, err := backup.MakeDirectory(f.coordinatorAddresses, func(settings *wire.Settings) error {
-		settings.ReplicaCount = min(settings.ReplicaCount, localcluster.ChooseReplicaCount(len(f.coordinatorAddresses)))
+		settings.ReplicaCount = min(settings.ReplicaCount, wire.ChooseReplicaCount(len(f.coordinatorAddresses)))
 		return f.settings.Apply(settings)
 	})
 	if err != nil {
@@ -112,7 +111,7 @@ func (f *restoreFlags) restoreWithoutBackup(ctx context.Context, run *operatorRu
 		return cliutil.UsageErrorf("--no-backup requires --shards, equal to the lost cluster's; the default of init is %d", wire.NewDefaultSettings().ShardCount)
 	}
 	settings := wire.NewDefaultSettings()
-	settings.ReplicaCount = localcluster.ChooseReplicaCount(len(f.coordinatorAddresses))
+	settings.ReplicaCount = wire.ChooseReplicaCount(len(f.coordinatorAddresses))
 	if err := f.settings.Apply(settings); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -27,17 +28,25 @@ type batchRun struct {
 	batch     *transfer.Batch
 }
 
-// newBatchCommand is newClientCommand with the flags of transfer.Options.
-func newBatchCommand(command *cobra.Command, action func(context.Context, *batchRun) error, completers ...completer) *cobra.Command {
+// batchFlag adds a flag that only some batch commands have.
+type batchFlag func(*pflag.FlagSet, *transfer.Options)
+
+func addOverwriteFlag(flags *pflag.FlagSet, options *transfer.Options) {
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace a destination that has different content")
+}
+
+func addResendFlag(flags *pflag.FlagSet, options *transfer.Options) {
+	flags.BoolVar(&options.Resend, "resend", false, "also send the files whose names already have their content, to replace lost copies")
+}
+
+// newBatchCommand is newClientCommand with --parallel, --quiet and extraFlags.
+func newBatchCommand(command *cobra.Command, extraFlags []batchFlag, action func(context.Context, *batchRun) error, completers ...completer) *cobra.Command {
 	var options transfer.Options
 	flags := command.Flags()
 	flags.IntVar(&options.Parallelism, "parallel", transfer.DefaultParallelism, "small files in flight; a large file counts as up to 8")
 	flags.BoolVarP(&options.IsQuiet, "quiet", "q", false, "show no progress")
-	if command.Name() != "rm" {
-		flags.BoolVar(&options.Overwrite, "overwrite", false, "replace a destination that has different content")
-	}
-	if command.Name() == "put" {
-		flags.BoolVar(&options.Resend, "resend", false, "also send the files whose names already have their content, to replace lost copies")
+	for _, addFlag := range extraFlags {
+		addFlag(flags, &options)
 	}
 	return newClientCommand(command, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
 		if options.Parallelism < 1 || options.Parallelism > maxParallelism {

@@ -47,7 +47,7 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 	flags.Var(&f.cacheBytes, "gateway-cache-bytes", "size of each gateway's content cache; 0 disables it")
 	flags.BoolVar(&f.publicRead, "public-read", false, "allow file reads without a token")
 	f.settings = cliutil.AddSettingsFlags(flags, localcluster.NewDefaultSettings(1))
-	requireFlags(up, "directory")
+	cliutil.RequireFlags(up, "directory")
 	return newParentCommand("cluster", "Run a local cluster", up)
 }
 

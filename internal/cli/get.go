@@ -27,7 +27,7 @@ there, and continues an interrupted large one.`,
 		Example: `  holdfast get family/1998/photo.jpg .
   holdfast get family/letters restored`,
 		Args: cobra.RangeArgs(1, 2),
-	}, func(ctx context.Context, run *batchRun) error {
+	}, []batchFlag{addOverwriteFlag}, func(ctx context.Context, run *batchRun) error {
 		if len(run.arguments) == 2 {
 			if run.command.Flags().Changed("output") {
 				return cliutil.UsageErrorf("both OUTPUT and --output are given; expected one")

@@ -16,7 +16,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -43,7 +42,7 @@ with copies of it, and bootstraps them. An interrupted init can be run again; a 
 	flags.StringSliceVar(&f.coordinatorAddresses, "coordinators", nil, "advertised host:port of each coordinator; required for a new cluster file")
 	flags.DurationVar(&f.timeout, "timeout", 30*time.Minute, "how long to wait for the coordinators")
 	f.settings = cliutil.AddSettingsFlags(flags, wire.NewDefaultSettings())
-	requireFlags(command, "cluster-file")
+	cliutil.RequireFlags(command, "cluster-file")
 	return command
 }
 
@@ -104,7 +103,7 @@ func (f *initFlags) prepareClusterFile() (*identity.ClusterFile, *wire.Settings,
 		return nil, nil, err
 	}
 	settings := wire.NewDefaultSettings()
-	settings.ReplicaCount = localcluster.ChooseReplicaCount(len(clusterFile.CoordinatorAddresses))
+	settings.ReplicaCount = wire.ChooseReplicaCount(len(clusterFile.CoordinatorAddresses))
 	if err := f.settings.Apply(settings); err != nil {
 		return nil, nil, err
 	}

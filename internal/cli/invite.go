@@ -37,7 +37,7 @@ then it admits one peer, which keeps its identity when its disk is wiped.`,
 	flags.DurationVar(&f.options.Lifetime, "lifetime", 30*24*time.Hour, "how long peers can join with it; 0 means no expiry")
 	flags.StringSliceVar(&f.options.GatewayAddresses, "gateway-addresses", nil, "link host:port of gateways (default: those registered with the coordinators)")
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "how long to wait for a coordinator")
-	requireFlags(command, "cluster-file")
+	cliutil.RequireFlags(command, "cluster-file")
 	return command
 }
 

@@ -30,7 +30,7 @@ type operatorRun struct {
 func newOperatorCommand(command *cobra.Command, action func(context.Context, *operatorRun) error) *cobra.Command {
 	clusterFilePath := command.Flags().String("cluster-file", "", "the file that 'holdfast init' wrote")
 	timeout := command.Flags().Duration("timeout", 30*time.Second, "how long to wait for each answer")
-	requireFlags(command, "cluster-file")
+	cliutil.RequireFlags(command, "cluster-file")
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}

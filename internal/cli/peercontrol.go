@@ -23,7 +23,7 @@ const leavePollInterval = 500 * time.Millisecond
 func addPeerDirectory(command *cobra.Command, run func(directory string) error) *cobra.Command {
 	var directory cliutil.Path
 	command.Flags().Var(&directory, "data-directory", "the peer's data directory")
-	requireFlags(command, "data-directory")
+	cliutil.RequireFlags(command, "data-directory")
 	command.Args = cobra.NoArgs
 	command.RunE = func(*cobra.Command, []string) error {
 		err := run(string(directory))

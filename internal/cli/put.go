@@ -35,7 +35,7 @@ archive/NAME/. Running the command again skips the files that are already stored
   holdfast put photo.jpg family/1998/
   holdfast put scans family/letters`,
 		Args: cobra.RangeArgs(1, 2),
-	}, putPath, completePath, completeName)
+	}, []batchFlag{addOverwriteFlag, addResendFlag}, putPath, completePath, completeName)
 }
 
 func putPath(ctx context.Context, run *batchRun) error {

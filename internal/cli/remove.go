@@ -19,7 +19,7 @@ func newRemoveCommand() *cobra.Command {
 		Short: "Delete a file or a name; an unknown one is not an error",
 		Long:  "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, run *batchRun) error {
+	}, nil, func(ctx context.Context, run *batchRun) error {
 		if !isHash(run.arguments[0]) {
 			return removeNames(ctx, run, isRecursive)
 		}

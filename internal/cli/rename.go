@@ -26,7 +26,7 @@ func newMoveCommand() *cobra.Command {
 func newRenameCommand(commandName, summary, verb string, copyObject copyFunction) *cobra.Command {
 	var isRecursive bool
 	command := newBatchCommand(&cobra.Command{Use: commandName + " SOURCE BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
-		func(ctx context.Context, run *batchRun) error {
+		[]batchFlag{addOverwriteFlag}, func(ctx context.Context, run *batchRun) error {
 			return copyNames(ctx, run, isRecursive, verb, copyObject)
 		}, completeName, completeName)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")

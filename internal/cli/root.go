@@ -45,21 +45,6 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// requireFlags makes each named string flag mandatory and non-empty.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		command.Flags().Lookup(name).Usage += " (required)"
-	}
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		for _, name := range names {
-			if command.Flags().Lookup(name).Value.String() == "" {
-				return fmt.Errorf("--%s is required", name)
-			}
-		}
-		return nil
-	}
-}
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",

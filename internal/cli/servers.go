@@ -94,7 +94,7 @@ func (f *serverFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
 	flags.StringVar(&f.linkAddress, "link-address", "", "host:port to listen on for other nodes")
 	flags.StringVar(&f.advertiseAddress, "advertise-address", "", "host:port that other nodes dial (default: --link-address)")
-	requireFlags(command, "data-directory", "cluster-file", "link-address")
+	cliutil.RequireFlags(command, "data-directory", "cluster-file", "link-address")
 }
 
 // loadClusterFile also resolves and checks the advertised address.

@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // waitTimeout is generous: it only bounds a failing test.
@@ -63,7 +64,7 @@ func startCluster(t *testing.T, configure func(*localcluster.Options)) *testClus
 	if configure != nil {
 		configure(&options)
 	}
-	options.Settings.ReplicaCount = localcluster.ChooseReplicaCount(options.CoordinatorCount)
+	options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
 	cluster := &testCluster{t: t, options: options}
 	cluster.open()
 	t.Cleanup(func() {

@@ -4,7 +4,7 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/md5" //nolint:gosec // S3 defines ETags with it.
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -50,7 +50,7 @@ func (c *testCluster) expectError(err, expected error) {
 func TestNativeAndS3ShareObjects(t *testing.T) {
 	c := startS3Cluster(t, configureSmallCluster)
 	ctx, content, modTime := t.Context(), makeContent(3<<20), time.Unix(1700000000, 250e6).UTC()
-	entityTag := fmt.Sprintf("%x", md5.Sum(content)) //nolint:gosec // S3 defines ETags with it.
+	entityTag := fmt.Sprintf("%x", md5.Sum(content))
 	name := client.Name{Bucket: *s3Bucket, Key: "a/../ü +%?.mp4"}
 	options := client.PutOptions{ContentType: "video/mp4", ModTime: modTime}
 	stored := mustSucceed(c.client.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)), options))(t)

@@ -60,7 +60,7 @@ func NewPeerTLS(caPublicKey ed25519.PublicKey, privateKey ed25519.PrivateKey, ce
 
 func newDialConfig(identify func(tls.ConnectionState) (Principal, error)) *tls.Config {
 	config := newBaseConfig()
-	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection replaces the checks of host name and system roots.
+	config.InsecureSkipVerify = true // VerifyConnection replaces the checks of host name and system roots.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		principal, err := identify(state)
 		if err == nil && principal.Role != RoleServer {

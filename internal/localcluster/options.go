@@ -66,20 +66,9 @@ type PeerOptions struct {
 // NewDefaultSettings returns the settings of a local cluster: the production defaults with faster heartbeats.
 func NewDefaultSettings(coordinatorCount int) *wire.Settings {
 	settings := wire.NewDefaultSettings()
-	settings.ReplicaCount = ChooseReplicaCount(coordinatorCount)
+	settings.ReplicaCount = wire.ChooseReplicaCount(coordinatorCount)
 	settings.HeartbeatIntervalMs = defaultHeartbeatInterval.Milliseconds()
 	return settings
-}
-
-// ChooseReplicaCount returns the largest of 1, 3 and 5 that coordinatorCount allows.
-func ChooseReplicaCount(coordinatorCount int) uint32 {
-	switch {
-	case coordinatorCount >= 5:
-		return 5
-	case coordinatorCount >= 3:
-		return 3
-	}
-	return 1
 }
 
 // GeneratePeers returns count peers with unlimited uplinks, spread over four time zones and three networks. Any three

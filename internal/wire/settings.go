@@ -27,6 +27,17 @@ func NewDefaultSettings() *Settings {
 	}
 }
 
+// ChooseReplicaCount returns the largest of 1, 3 and 5 that coordinatorCount allows.
+func ChooseReplicaCount(coordinatorCount int) uint32 {
+	switch {
+	case coordinatorCount >= 5:
+		return 5
+	case coordinatorCount >= 3:
+		return 3
+	}
+	return 1
+}
+
 // GetDepartureTimeout returns the policy time for which an offline peer's copies count toward the limit.
 func (s *Settings) GetDepartureTimeout() time.Duration {
 	return time.Duration(s.GetDepartureTimeoutMs()) * time.Millisecond

@@ -3,7 +3,7 @@ package check
 import (
 	"bytes"
 	"context"
-	"crypto/md5" //nolint:gosec // S3 defines ETags with it.
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -54,16 +54,16 @@ func (w *Workload) recordS3Operation(operation S3Operation) {
 }
 
 func computeEntityTag(content []byte) string {
-	return fmt.Sprintf(`"%x"`, md5.Sum(content)) //nolint:gosec // S3 defines ETags with it.
+	return fmt.Sprintf(`"%x"`, md5.Sum(content))
 }
 
 func computeMultipartEntityTag(parts [][]byte) string {
 	var digests []byte
 	for _, part := range parts {
-		digest := md5.Sum(part) //nolint:gosec // S3 defines ETags with it.
+		digest := md5.Sum(part)
 		digests = append(digests, digest[:]...)
 	}
-	return fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts)) //nolint:gosec // S3 defines ETags with it.
+	return fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts))
 }
 
 // decodeValue abbreviates content that starts with largePart, and truncates damaged content of that size.

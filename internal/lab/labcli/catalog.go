@@ -12,7 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -43,12 +42,12 @@ func newCatalogFillCommand() *cobra.Command {
 	flags.StringVar(&options.Address, "advertise-address", "", "the coordinator's address in the cluster file")
 	addCatalogSizeFlags(flags, &options.Size)
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
-	requireFlags(command, "cluster-file", "data-directory", "advertise-address")
+	cliutil.RequireFlags(command, "cluster-file", "data-directory", "advertise-address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Cluster, err = identity.LoadClusterFile(clusterFilePath); err != nil {
 			return err
 		}
-		options.Settings.ReplicaCount = localcluster.ChooseReplicaCount(len(options.Cluster.CoordinatorAddresses))
+		options.Settings.ReplicaCount = wire.ChooseReplicaCount(len(options.Cluster.CoordinatorAddresses))
 		if err := settingsFlags.Apply(options.Settings); err != nil {
 			return err
 		}
@@ -100,6 +99,6 @@ func newCatalogMeasureCommand() *cobra.Command {
 	flags.IntVar(&options.BatchSize, "batch-size", 0, "lookups in each call, as a gateway merges them; 0 sends single lookups")
 	flags.IntVar(&options.CommitClientCount, "commit-clients", 0, "concurrent uploads without bytes")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
-	requireFlags(command, "cluster-file")
+	cliutil.RequireFlags(command, "cluster-file")
 	return command
 }

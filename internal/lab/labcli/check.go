@@ -131,7 +131,7 @@ End all faults well before the audit, and keep the samplers running until after 
 	flags.DurationVar(&auditDelay, "audit-delay", 20*time.Second, "pause between the load and the audit")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the content, which must be new to the cluster (default: the time)")
 	addRateFlags(flags, &options.ReadRate, &options.WriteRate)
-	requireFlags(command, "gateway", "cluster-file", "history-directory")
+	cliutil.RequireFlags(command, "gateway", "cluster-file", "history-directory")
 	return command
 }
 
@@ -166,7 +166,7 @@ func newCheckSampleCommand() *cobra.Command {
 	flags.StringVar(&labels.Network, "isp", "", "the peer's declared internet provider")
 	flags.StringVar(&historyDirectory, "history-directory", "", "directory that receives a new history file")
 	flags.DurationVar(&duration, "duration", 24*time.Hour, "longest time to sample")
-	requireFlags(command, "name", "time-zone", "isp", "history-directory")
+	cliutil.RequireFlags(command, "name", "time-zone", "isp", "history-directory")
 	return command
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 )
 
@@ -37,6 +38,6 @@ func newCompareCommand() *cobra.Command {
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.StringVar(&plotPath, "plot", "", "PNG file that receives the charts")
 	addModelFlags(flags, &options)
-	requireFlags(command, "trace")
+	cliutil.RequireFlags(command, "trace")
 	return command
 }

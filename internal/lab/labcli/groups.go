@@ -3,6 +3,7 @@ package labcli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 )
 
@@ -20,7 +21,7 @@ precision and recall of the zones and networks at the end, over all pairs of mem
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice")
 	addScenarioFlags(flags, &options.Scenario)
-	requireFlags(command, "trace")
+	cliutil.RequireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, err := prepareSimulation(command, &options, traceDirectory)

@@ -39,6 +39,6 @@ func newImportHistoryCommand() *cobra.Command {
 	flags.StringVar(&traceDirectory, "trace", "", "directory of the trace")
 	flags.StringVar(&options.ClusterFile, "cluster-file", "", "cluster file of the running servers")
 	addPlanFlags(flags, &options)
-	requireFlags(command, "trace", "cluster-file")
+	cliutil.RequireFlags(command, "trace", "cluster-file")
 	return command
 }

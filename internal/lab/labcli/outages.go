@@ -3,6 +3,7 @@ package labcli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/outages"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
@@ -29,7 +30,7 @@ reports the unreachable files, the recovery time and the lost files. Baselines r
 	flags.StringVar(&plotPath, "plot", "", "PNG file that receives the first outage of the largest time zone and of the largest ISP")
 	addDisruptionFlags(flags, scenario)
 	addSimulateFlags(flags, &options.Simulation)
-	requireFlags(command, "trace")
+	cliutil.RequireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, err := trace.Load(traceDirectory, options.Simulation.Seed)

@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func newReplayCommand() *cobra.Command {
@@ -40,7 +41,7 @@ With --cluster-file, it runs only its --slice of the peers against servers on ot
 	addSliceFlags(flags, &options.Slice, &options.StartTime, "peers")
 	settingsFlags := addReplayFlags(flags, &options)
 	command.MarkFlagsMutuallyExclusive("start-time", "wait-for-signal")
-	requireFlags(command, "trace", "directory")
+	cliutil.RequireFlags(command, "trace", "directory")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := completeReplayOptions(&options, settingsFlags, load.DefaultMeanFileSize); err != nil {
@@ -93,7 +94,7 @@ func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.Sett
 
 // completeReplayOptions sets the defaults that depend on other flags, and returns a usage error for invalid values.
 func completeReplayOptions(options *replay.Options, settingsFlags *cliutil.SettingsFlags, meanFileSize int64) error {
-	options.Settings.ReplicaCount = localcluster.ChooseReplicaCount(options.CoordinatorCount)
+	options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
 	options.Settings.MaxVolumeBytes = replay.ScaleVolumeBytes(meanFileSize)
 	if err := settingsFlags.Apply(options.Settings); err != nil {
 		return err

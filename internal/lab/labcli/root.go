@@ -67,9 +67,3 @@ func printReport(command *cobra.Command, report summaryWriter) error {
 	}
 	return report.WriteSummary(command.OutOrStdout())
 }
-
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
-}

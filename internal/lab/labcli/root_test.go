@@ -41,7 +41,8 @@ func TestTraceGenerateWritesLoadableTrace(t *testing.T) {
 func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"load":                      "[cluster gateway] is required",
-		"replay":                    `"trace" not set`,
+		"replay":                    "--trace is required",
+		"usage --role=gateway":      "--pid is required",
 		"benchmark --time-scale=0":  "time scale is 0",
 		"benchmark --read-rate=-1":  "read rate is -1",
 		"benchmark --target=2":      "target is 2",

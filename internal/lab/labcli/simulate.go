@@ -32,7 +32,7 @@ arguments give equal results. Policies other than holdfast run without the copy 
 	flags.IntVar(&options.RooflineDay, "roofline-day", 0, "day of the trace whose hours, with --hourly, include the read rate that the uplinks can carry")
 	addSimulateFlags(flags, &options)
 	addScenarioFlags(flags, &options.Scenario)
-	requireFlags(command, "trace")
+	cliutil.RequireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		const maxPeerCount = 1_000_000

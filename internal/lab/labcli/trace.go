@@ -40,6 +40,6 @@ func newTraceGenerateCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generator")
 	flags.BoolVar(&options.HasTrueLabels, "true-labels", false, "declare every peer's true time zone and ISP; by default 4% are missing and 2% wrong")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory that receives peers.csv and sessions.csv")
-	requireFlags(command, "output-directory")
+	cliutil.RequireFlags(command, "output-directory")
 	return command
 }

@@ -47,6 +47,6 @@ func newUsageCommand() *cobra.Command {
 	flags.StringVar(&role, "role", "", "name under which the processes are reported, such as gateway")
 	flags.DurationVar(&duration, "duration", time.Minute, "length of the measurement")
 	flags.DurationVar(&interval, "interval", 5*time.Second, "time between samples")
-	requireFlags(command, "pid", "role")
+	cliutil.RequireFlags(command, "pid", "role")
 	return command
 }

@@ -24,7 +24,7 @@ Exits with status 1 after any violation in the benchmark.`,
 	flags.StringVar(&options.Replay.Directory, "directory", "", "new directory that keeps the cluster's data and logs (default: a temporary one)")
 	flags.IntVar(&volumeCount, "volumes", volumeCount, "volumes that are stored before churn starts")
 	settingsFlags := addReplayFlags(flags, &options.Replay)
-	requireFlags(command, "trace")
+	cliutil.RequireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		const maxVolumeCount = 1_000_000
