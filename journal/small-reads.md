@@ -34,4 +34,21 @@ The parts of the first row were not measured separately.
 - Each waiting fetch used to wake every 12 ms, which would be 640,000 wakeups a second with 8,000 reads in flight. The interval now grows
   with the request's age.
 
+## After all the changes
+
+The read then cost 101 µs in a minute when MinIO cost 255 on the same five cores, and three fifths of it was cryptography and system calls. On eight
+cores it costs about 190, and a sixth of the cores' time is idle. Other settings did not close that gap (two runs each, reads/s):
+
+| Setting | 16 KiB | 1.5 MiB |
+| --- | --- | --- |
+| Default | 30,795; 29,144 | 1,115; 1,148 |
+| 5 processors for each server | 28,454; 29,872 | 965; 1,030 |
+| 6 | 27,262; 28,606 | 1,064; 1,146 |
+| 12 | 23,280; 28,512 | 1,217; 1,176 |
+| Two gateways with 4 each | 25,513; 26,941 | 1,281; 1,236 |
+| 256 connections instead of 64, which the rivals did not get | 39,234; 39,702 | 1,145; 1,135 |
+
+Rejected without building: sending the sealed chunks outside TLS, which would show an observer which peers hold the same file, and
+a TLS record layer of our own. This kernel has no TLS offload.
+
 [http-server.md](http-server.md), [lookups.md](lookups.md) and [link-cost.md](link-cost.md) cover the other shares.
