@@ -3,7 +3,7 @@
 ## Problem
 
 Everything had run with at most 1,000 peers on one machine. The archive has 30,000 peers and 200 million files.
-[The results](../docs/scale.md) are current; this page has the decisions and what went wrong.
+[Scale](../docs/scale.md) has the results; this page has the decisions and what went wrong.
 
 ## How to scale files down
 
@@ -68,6 +68,43 @@ rose from 13,600 to 21,000, so the overload sustains itself. The cause was not p
 already late keep slow holders' queues full; that was [wrong](uplink-scheduling.md#duplicates).
 
 Partitioned caches cut the fetches for each read from 0.53 to 0.34, and the worst hour to 0.000068. That run's build was 12 minutes newer.
+
+## Repeating the day at full demand
+
+After the read, lookup and upload paths were rewritten, the day was run once more, on `a3c9e24` and new machines of the same sizes.
+**It missed the target that the earlier build had met**, and was not rerun. The earlier runs and their prediction predate the deadline order,
+admission control and the current rule for stable peers.
+
+| | Earlier, unpartitioned caches | Earlier, partitioned | Earlier prediction | `a3c9e24`, partitioned |
+| --- | --- | --- | --- | --- |
+| Reads; misses | 10,557,543; 829,115 | 12,011,652; 419 | | 12,007,864; 833 |
+| Worst-hour miss rate | 0.105 | 0.000068 | | 0.00017 |
+| Late; timeouts; 503s | 528,543; 300,507; 4 | 375; 43; 1 | | 823; 10; 0 |
+| Violations; uploads refused | 0; 0 | 0; 0 | | 0; 0 |
+| Read latency, p50 and p99 | 52 ms, 11.3 s | 28 ms, 2.2 s | | 32 ms, 1.9 s |
+| Upload latency, p50 and p99 | | 48 ms, 147 ms | | 53 ms, 314 ms |
+| Completed fetches for each read | 0.53 | 0.34 | | 0.34 |
+| Unreachable files per million, mean and worst | 0.9, 8.6 | 0.1, 7.3 | 0.2, 4.4 | 0.2, 7.9 |
+| Repair bytes, of the stored bytes | 0.31% | 0.31% | 1.8% | 0.27% |
+| The most stable 5%: stored bytes; fetches | 13.7%; 18.8% | 13.8%; 18.2% | 13.7%; 9.3% | 13.7%; 14.9% |
+| A gateway: vCPUs, memory | 2.5, 865 MiB | 2.1, 492 MiB | | 1.8, 504 MiB |
+| Load generators' lag, p99 of the worst | | 3 ms | | 10 ms |
+
+The first column's request figures lack one of the eight load generators, which was stopped before its last reads ended.
+
+One run of each cannot attribute the doubled misses to the code, because more than the build differed:
+
+- The earlier scripts had not been kept, so the settings were rebuilt from the docs, which lacked the volume size and the trace's flags.
+  64 KiB gave 163,000 volumes, against about 200,000. The trace was another sample of the generator, and had to be resampled to reach 30,000 members.
+  The results page now lists the flags.
+- The generators' in-flight bound was 20,000. The earlier value is unknown; no run reached its bound.
+- One gateway had 8,429 of the 10,863 segment requests that waited for admission, and all 128 that were refused. Its machine may have been slow;
+  requests went to the gateways in strict rotation.
+
+The misses were spread over all hours and all eight generators. The two worst hours, 8 (85 misses) and 21 (59), had 17,000 and 20,000 peers online,
+and the hour with the fewest peers had 20 misses, so a shortage of total uplink does not explain them. Two untested guesses: the rule that moves fetches off stable
+peers loads slower ones, and the deadline order turns a few very late reads into more slightly late ones. Alternating the two builds on one set of machines would
+separate code from setup.
 
 ## Wrong guesses
 
