@@ -24,6 +24,24 @@ written before the implementation was read; its source was opened afterwards, to
 
 All three needed a target of 3 or 4, and the first two a departure timeout of seconds. The default settings showed none.
 
+## An open violation
+
+At `a3c9e24`, seed 19007 (target 3, spare 2, departure timeout 2 s) broke `copy-limit` once. Four clusters shared six cores.
+
+| Seconds | Event |
+| --- | --- |
+| 369.7 to 377.0 | All coordinators are paused. Five peers are killed, peer-0 and peer-6 among them, and link again at about 375.6. |
+| 376.8 to 385.6 | Cleanup of the file's volume keeps a rejoining holder: the others "are offline or span fewer than 3 churn groups". It backs off, and fails at 377.5, 377.7, 378.3, 379.3, 382.4 and 385.6. |
+| 381.0 to 382.0 | The file, which has five copies, is uploaded again. A sixth appears on peer-6, which is in peer-0's churn group. |
+| 382.3 to 383.0 | peer-0's copy is removed, at the time of the next cleanup. |
+
+The logs do not name the rejoining holder; that it is peer-0 is inferred from the removal. Its copy did not count for the upload's three groups, so the
+upload wrote another. The design lets a rejoining copy exceed the limit until it is reconciled, and the checker allows 5 s for that. But a holder
+that is kept for the spread stays rejoining for as long as it is needed, so a longer recovery time would not rule this out. The rule is unchanged.
+
+Two remedies are untried. Resetting the cleanup's backoff when the volume changes would shorten the excess. Accepting a rejoining holder's intact copy
+for known content would avoid it, but that holder must then not be dropped on the strength of an older verification.
+
 ## Where the checker was wrong
 
 - **Its proxies cut healthy links.** The first version found a connection's owner in `/proc/net/tcp`, under one lock. On a
@@ -46,6 +64,7 @@ A reader who had written none of them planted a bug, or scripted a history, that
 | A partition has two sides. | Too wide. Any server beside a peer excused all peers from `floor`, `copy-limit` and `no-deletion`, although a minority commits nothing. | The side needs a gateway and a quorum. Three seeds with only such partitions, two of them with a minority, had no violation. |
 | An upload over 0.5 s may add holders. | Sound: a gateway replaces a silent holder after 0.6 s. But the copies had the recovery time to appear even without a fault. | 5 s without a fault. |
 | A rotten copy may reappear. | Sound, but it held for every later copy on that peer, even on a new disk, and was not counted. | Only the next copy, on the same disk, and counted. |
+| With the bound on late responses, `internal/link`'s two deadline tests went from minutes to seconds. | As strict. Of 16 planted changes, 14 failed the old tests, and the same 14 fail the new ones. A 10 s `maxDeadline` also failed the old ones, but only because `lateOffset` derived from it; a 4 h `lateOffset` fails only the new ones. Without inheritance by a partly sent message, the uplink test failed 82 of 100 runs before and 75 now, and the added test 100. | Unchanged. |
 | `TestShortRun` went from seed 5 to 6. | Weaker: no peer expires in seed 6. Seed 5 passed once with the same options, but an unrecorded stall of the disk can expire its peers. | Seed 5 again. |
 
 The first planted bug for listings dropped a shard's error, and was not caught in 24 partitions. It never ran: a listing waits 10 s for
@@ -92,3 +111,47 @@ holdfast-lab check --seed 600 --seeds 10 --parallel 5 --duration 80s --read-rate
 ```
 
 This took 3 min 25 s on the same cores. It found no violation in 2,008,139 requests by hash, 43,824 requests for 3,483 names, and 183 faults.
+
+### At `e635dc5` and `f497164`
+
+```sh
+unshare -m make check CHECK_FLAGS="--seed 9000 --parallel 10 --loop-disks --directory /dev/shm/check"
+```
+
+At commit `e635dc5`, this reported **no violation in 20 seeds**, none of which had been run before. It took 4 min 51 s on 28 cores of a
+shared 32-vCPU AMD EPYC virtual machine, with real processes on loopback and the disk images in memory. Nearly three quarters of the
+requests were cache hits, which test little.
+
+| Quantity | Count |
+| --- | --- |
+| Requests | 12,561,779 |
+| Of those: cache hits; uploads and deletes by hash; requests by name | 9,181,219; 135,036 and 75,394; 128,352 |
+| Faults, of 56 combinations of kind and target | 396 |
+| Acknowledgements checked against disks | 61,201 |
+| Names checked for linearizability | 8,069 |
+| Reads with a provably reachable holder, all answered | 2,613,014 |
+| Failed reads of stored files without such a holder | 26,295 |
+| Uploads and deletes in flight when a coordinator's fault began | 4,386 |
+| Copies destroyed by faults | 5,215 |
+| Repair copies | 2,473 |
+| Files that reached the copy limit | 2,845 |
+| Returns of a third or more of the peers after the departure timeout | 31 |
+| Copies dropped from returning expired peers | 241 |
+| Copies beyond `target` from uploads that met a fault or a delay | 4,377 |
+| Reads of deleted files at a gateway that may have had no lease | 2 |
+| Listed copies missing from rotten disks | 19 |
+
+At the same commit, `make check-planted-bugs` caught all 15 planted bugs in 2 min 24 s. The 19 end-to-end tests of S3 and names passed,
+with `aws`, `rclone` and `chromium`. With `-name-fault-count 9`, their linearizability test checked 3,356 operations. All of those were
+answered, so that run did not exercise a change whose outcome is unknown.
+
+That campaign had no listings, multipart uploads or cached names. At commit `f497164`, a smaller one with them found no violation in
+855 listings, 847 multipart uploads, 744 keys and 84,039 requests by hash, on two shared cores of the same machine:
+
+```sh
+holdfast-lab check --seed 7500 --seeds 3 --parallel 1 --duration 50s --read-rate 300 --write-rate 100
+```
+
+Commit `e635dc5` also ran on 13 separate virtual machines, set up from the [deployment guide](../docs/deployment.md)
+without systemd: 3 coordinators, 3 gateways with HTTPS and 12 peers, with `target` 3 and `spare` 3. Four power losses, one of them on every
+server and peer, two partitions and two one-way partitions caused no violation in 338,276 requests.
