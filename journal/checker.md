@@ -64,7 +64,7 @@ A reader who had written none of them planted a bug, or scripted a history, that
 | A partition has two sides. | Too wide. Any server beside a peer excused all peers from `floor`, `copy-limit` and `no-deletion`, although a minority commits nothing. | The side needs a gateway and a quorum. Three seeds with only such partitions, two of them with a minority, had no violation. |
 | An upload over 0.5 s may add holders. | Sound: a gateway replaces a silent holder after 0.6 s. But the copies had the recovery time to appear even without a fault. | 5 s without a fault. |
 | A rotten copy may reappear. | Sound, but it held for every later copy on that peer, even on a new disk, and was not counted. | Only the next copy, on the same disk, and counted. |
-| With the bound on late responses, `internal/link`'s two deadline tests went from minutes to seconds. | As strict. Of 16 planted changes, 14 failed the old tests, and the same 14 fail the new ones. A 10 s `maxDeadline` also failed the old ones, but only because `lateOffset` derived from it; a 4 h `lateOffset` fails only the new ones. Without inheritance by a partly sent message, the uplink test failed 82 of 100 runs before and 75 now, and the added test 100. | Unchanged. |
+| With the bound on late responses, `internal/link`'s two deadline tests went from minutes to seconds. | As strict. Of 16 planted changes, 14 fail both versions. A 10 s `maxDeadline` fails only the old one, because `lateOffset` derived from it; a 4 h `lateOffset` fails only the new one. Without inheritance by a partly sent message, the uplink test failed 82 of 100 runs before and 75 now, and the added test 100. | Unchanged. |
 | `TestShortRun` went from seed 5 to 6. | Weaker: no peer expires in seed 6. Seed 5 passed once with the same options, but an unrecorded stall of the disk can expire its peers. | Seed 5 again. |
 
 The first planted bug for listings dropped a shard's error, and was not caught in 24 partitions. It never ran: a listing waits 10 s for
