@@ -66,7 +66,7 @@ What failed:
   against 1,194 without admission, in one noisy pair.
 - With `--zipf 0 --gateway-cache-bytes 0` on 32 cores admission gains nothing: 32,951 to 39,250 in three runs, and 38,988 in one without it.
   Goodput followed the CPU that the host withheld. Reads were refused although the gateways averaged half of their processors;
-  we did not find out why.
+  see [idle processors](#idle-processors).
 
 ## Designs for uploads
 
@@ -96,6 +96,50 @@ A parser for plain response heads, one poller operation for each exchange, and L
 from 69, 73 and 68 µs per read to 64, 71 and 66 (small scale, alternating, not measured separately). That is far less than the profile
 suggested. Half of the rest is system calls. With 3 processors instead of 8 it used 1.8 cores instead of 2.2, but fell behind.
 
+## Idle processors
+
+A gateway that uses half of its processors can have none to spare. Its threads hold their processors while they wait in the
+kernel's run queues, which `/proc/PID/task/*/schedstat` reports. These are the first 3 s of single runs at `e9a5b8b`.
+
+| Cores, `GOMAXPROCS` and flags | Threads running | Threads waiting for a core | Reads refused in the run |
+| --- | --- | --- | --- |
+| 20, 8 | 3.4 | 2.9 | 0 |
+| 20, 5, heaps touched beforehand | 3.2 | 1.6 | 594 |
+| 16, 8 | 3.1 | 4.8 | 10,522 |
+| 20, 8, `--zipf 0 --gateway-cache-bytes 0 --read-rate 28000 --hours 1` | 3.5 | 4.4 | 9,964 |
+
+Where reads were refused, the sum is at least 94% of `GOMAXPROCS`. Threads waited although 10 to 20% of the cores' time was idle;
+we did not examine the kernel's placement of threads. We did not repeat the run on 32 cores.
+
+We guessed that the window was too small, and tried 32 per processor, falling to 8 while a read has waited over 250 ms. It is not kept:
+it missed 0, 215, 3,236 and 2,708 reads on 20 cores, against 1,066, 458, 2,803 and 2,487, and 23,491 against 11,558 without a cache.
+A fixed 32 missed none in one run on 20 cores, 27,940 against 31,037 on 16, and 223,874 against 186,713 on 10.
+
+## Cold start
+
+We sampled the generator and the gateways every 100 ms, on 20 cores of a shared machine with `--hours 2`. There the benchmark gives each
+process 5 processors, so a gateway has almost no margin, and equal runs had a first-hour p50 from 0.9 to 38 ms.
+
+1. In the first second a gateway's heap grows by about 100 MB, in 30,000 page faults. Reads in flight pass the 2,000 open connections.
+   We did not separate the cost of the empty caches.
+2. The generator dials once for each read that finds no idle connection. In the worst 100 ms it made 2,260 dials, used 4 cores in the kernel
+   and completed 505 reads instead of 4,000, while the sampled gateway's admission queue was empty. Unread responses free no connection, so it dialled more.
+3. The gateways work off the resulting burst slowly, and refuse the reads that reach their deadline.
+
+We tried 16 dial slots for each gateway, with a second look for an idle connection after the wait. The wait counts as latency.
+That corrects the measuring tool; it does not make a gateway faster.
+
+| Variant | Misses in each run of 400,000 reads | Most connections dialled |
+| --- | --- | --- |
+| Unlimited dials | 1,066; 458; 2,803; 2,487; 3,308; 0; 6,682; 5,074 | 8,496 |
+| 16 dial slots (the last three alternated with the row above) | 0; 0; 0; 1,813; 0 | 6,301 |
+| Unlimited, heaps of gateways and generator touched beforehand in huge pages | 609, with 97% fewer page faults | |
+| Unlimited, `GOMAXPROCS=8` | 0 | |
+| Unlimited, `GOMAXPROCS=20` | 2,446 | |
+
+Four of the eight runs with unlimited dials reached 8,000 reads in flight, and none with slots did. The 1,813 misses were refusals and late
+reads in the first hour. Page faults are not the main cause: they were 1.7% of the samples of the first 2 s.
+
 ## Result
 
 The worst hour's miss rate at full scale. The current version ran five hours, and includes the other changes to the read path since `ddcd745`.
@@ -109,6 +153,6 @@ The worst hour's miss rate at full scale. The current version ran five hours, an
 
 The target of 0.01% is missed in the bold runs. On 16 and 20 cores, every miss but one was in the first hour, and all but three were reads
 that the generator did not send because 8,000 were in flight. The gateways refused none. The next hour was back under 140 ms at p99.
-We have not isolated what starts that backlog; empty caches, new connections and the first touch of memory all coincide.
+[Cold start](#cold-start) has what is known about the causes; this table's generator had unlimited dials.
 
 With three gateways on 32 cores, killing one failed no read of 187,828, with a p99.9 of 141 ms. Pausing 218 peers failed none of 192,205, with 158 ms.
