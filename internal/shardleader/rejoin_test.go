@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestReturningHoldersAreDroppedWhileTheVolumeChanges(t *testing.T) {
@@ -64,6 +66,12 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 			}
 		}
 		s.requireAccurateCatalog(files...)
+
+		// The file is at the limit with the returning copy, so uploading it again must not write to the holder that lacks it.
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: needy.id, SealedSize: smallFileSize})
+		if link.GetCode(err) != link.CodeUnavailable {
+			s.t.Fatalf("a repeated upload got targets %v and error %v; expected a refusal", answer.GetTargets(), err)
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -100,6 +101,8 @@ type uploadPlan struct {
 	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
 	// fewer when deleted content returns to it.
 	vacancyCount int
+	// spareCopyCount is the number of further copies that the limit allows; see countSpareCopies.
+	spareCopyCount int
 }
 
 func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
@@ -121,7 +124,7 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 // to the target count.
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
-	plan := &uploadPlan{required: groupSpread}
+	plan := &uploadPlan{required: groupSpread, spareCopyCount: l.countSpareCopies(table, file, failedPeerIDs)}
 	candidates := slices.DeleteFunc(slices.Clone(l.Shard.GetVolume(file.VolumeId).Holders), func(holder catalog.Holder) bool {
 		return !classifyHolder(&holder, table.Find(holder.PeerID)).includes(classMember)
 	})
@@ -136,8 +139,11 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 		candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
 			hasCopy := isKnown && holder.HasFile(file.Generation)
 			factors := table.Population.GetFactors(table.Find(holder.PeerID).Index)
-			if !isChosen(hasCopy, factors) {
+			if (!hasCopy && plan.spareCopyCount <= 0) || !isChosen(hasCopy, factors) {
 				return false
+			}
+			if !hasCopy {
+				plan.spareCopyCount--
 			}
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
@@ -151,6 +157,23 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
 	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(l.Settings.Target) })
 	return plan
+}
+
+// countSpareCopies returns how many copies an upload may write. The volume's slots enforce the limit, unless a rejoining
+// holder has the file: its copy counts, but takes no slot.
+func (l *Leader) countSpareCopies(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) int {
+	count, hasRejoiningCopy := l.Settings.GetCopyLimit(), false
+	for _, holder := range l.Shard.GetVolume(file.VolumeId).Holders {
+		mayHaveCopy := holder.HasFile(file.Generation) || slices.Contains(failedPeerIDs, holder.PeerID)
+		if mayHaveCopy && classifyHolder(&holder, table.Find(holder.PeerID)).includes(classCounted) {
+			count--
+			hasRejoiningCopy = hasRejoiningCopy || holder.State == catalog.HolderExpired
+		}
+	}
+	if !hasRejoiningCopy || file.State != catalogpb.FileRecord_STATE_COMMITTED {
+		return math.MaxInt
+	}
+	return count
 }
 
 // growVolume adds holders to a file's volume until its online holders have the required spread or no slot is left.
@@ -170,7 +193,9 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 			peerIDs = l.selectNewHolders(table, file, plan, failedPeerIDs)
 		})
 		reason := "no other suitable peer is online"
-		if len(peerIDs) > 0 {
+		if plan.spareCopyCount <= 0 {
+			reason = "the file is at the copy limit until a returning holder is reconciled"
+		} else if len(peerIDs) > 0 {
 			_, err := l.addHolder(ctx, &catalogpb.AddHolder{VolumeId: file.VolumeId, PeerId: peerIDs[0]})
 			if err == nil {
 				continue
