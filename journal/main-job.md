@@ -140,3 +140,52 @@ would overstate the margin.
 | Copies per file | 7.99 | 8.00 | |
 | Fetches served by the most stable 5% of peers | Not measured | 9 to 11% (16 to 20% of the bytes) | 15% |
 | Cores of the peers | 11.5 to 12.4 | 5.3 to 5.5 | |
+
+## Variants, failures and uploads at `ddcd745`
+
+### Variants
+
+Each row is one run of three or four trace hours. "Taken" is the number of cores that the host withheld from the machine.
+
+| Flags | Taken | Reads/s in time | Worst hour's miss rate | p50, p99 and p99.9, ms |
+| --- | --- | --- | --- | --- |
+| `--peer-delay 40ms` (commit `fb7106c`) | 0 | 39,945 | 0 | 11, 165, 287 |
+| `--peer-delay 40ms` | 6.6 | 36,460 | 22% | 141, 1,080, 1,531 |
+| `--zipf 0 --gateway-cache-bytes 0 --read-rate 30000` | 1.3 | 29,920 | 0.015% | 29, 458, 729 |
+| `--zipf 0 --gateway-cache-bytes 0` (commit `e0b6c0a`) | 1.0 | 36,913 | 12% | 135, 1,087, 1,465 |
+
+The uniform scan misses the target: the machine runs out of CPU near 30,000 uncached reads/s. The delay costs the peers about 3.5 more cores.
+With files and uplinks both at 1/366, and the deadlines of full-size files, 400 peers miss 6% of the worst hour's reads; the
+[journal](#very-slow-uplinks) has what is known about the cause.
+
+This ran with `--partition-cache=false`. Each fault lasts 4 s, so the heartbeats never detect the paused peers. The target is no failure and a p99.9 below 500 ms.
+[Lab](../docs/lab.md#faults) says how reads are counted.
+
+| Fault | Reads | Failed | p99, ms | p99.9, ms | Maximum, ms | p99.9 in the recovery, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 183,547 | 0 | 21 | 67 | 439 | 60 |
+| 218 of 656 peers paused | 195,152 | 0 | 117 | 311 | 2,605 | 74 |
+| Shard leader killed | 191,363 | 0 | 21 | 65 | 451 | 71 |
+| One of three gateways killed | 192,270 | 0 | 144 | 228 | 290 | 67 |
+
+No read was left out for lack of a reachable holder, and 26 were correct but late. Two earlier runs met the target for paused peers
+and for the leader, but not for the gateway: 0.7% of the reads overflowed the generator with three gateways, and 1.4% with two.
+The host took about 2 cores in both.
+
+### Uploads
+
+```sh
+taskset -c 8-31 holdfast-lab throughput --server-cpus 0-7 --workloads put-small --duration 6s \
+    --systems holdfast-target-3,holdfast,seaweedfs
+```
+
+Uploads of 16 KiB per second, with all server processes on 8 cores. Holdfast syncs three copies before it answers, and SeaweedFS's S3 gateway syncs none.
+
+| Run | Connections | Holdfast, target 3 | Holdfast, target 8 | SeaweedFS S3 | Ratio at target 3 |
+| --- | --- | --- | --- | --- | --- |
+| Idle host | 64 | 5,421 (4,185 through S3) | 3,190, in another run | 2,954 | 1.8 (1.4) |
+| Idle host | 256 | 7,615 | | | |
+| Busy host | 64 | 1,900 | 1,389 | 1,953 | 1.0 |
+| Busy host | 256 | 4,029 | | 2,352 | 1.7 |
+
+The target, a ratio of 2, is missed. Each upload waits for three syncs in sequence, so a busy host slows Holdfast more than SeaweedFS.

@@ -70,3 +70,27 @@ A browser seeks with `Range: bytes=N-`. No body may start before all of it is ve
 | **Shorten it when `Sec-Fetch-Dest` is `video` or `audio`** | Chromium requests the rest and plays across the boundaries. Firefox and Safari were not tested. |
 
 Browsers omit that header on plain HTTP to other hosts, where a seek is as slow as before.
+
+## Figures after these changes
+
+Commit `ddcd745`, requests/s on 8 cores, three runs.
+
+| System and API | GET 16 KiB | GET 1.5 MiB | PUT 16 KiB |
+| --- | --- | --- | --- |
+| Holdfast, cached | 131,500–134,800 | 8,130–9,190 | 1,290–2,720 |
+| Holdfast S3, cached | 45,400–46,100 | 7,410–7,970 | 1,620–2,150 |
+| Holdfast, uncached | 26,300–30,200 | 1,360–1,570 | |
+| Holdfast S3, uncached | 18,900–21,700 | 1,390–1,530 | |
+| Holdfast, `--target 3` | | | 4,540–5,690 |
+| Holdfast S3, `--target 3` | | | 4,010–4,670 |
+| SeaweedFS volume servers | 45,800–48,500 | 6,360–7,720 | 6,780–7,630 |
+| SeaweedFS S3 | 9,800–11,100 | 2,360–2,760 | 2,860–2,960 |
+| MinIO | 17,900–19,000 | 3,620–3,790 | 2,080–2,290 |
+
+| Target | HTTP API | S3 | Met |
+| --- | --- | --- | --- |
+| Cached 16 KiB: 2 times SeaweedFS's volume servers | 2.8–2.9 | 1.0 | By the HTTP API |
+| Uncached 16 KiB: 3 times the fastest S3 rival, MinIO | 1.4–1.6 | 1.0–1.1 | No |
+| Cached 1.5 MiB: 2 times MinIO | 2.2–2.4 | 2.0–2.1 | By the HTTP API; S3's worst run is 1.99 |
+| Uncached 1.5 MiB: 70% of the roofline | 44–57% | | No |
+| 16 KiB uploads at `--target 3`: 2 times SeaweedFS's S3 gateway | 1.6–1.9 | 1.4–1.6 | No |
