@@ -121,7 +121,7 @@ seconds behind a large one on the same uplink. Real files would be cut 366 times
 
 ## An earlier comparison with the baseline, on a quieter host
 
-It missed no read in three runs. The final comparison in `docs/main-job.md` fell behind in one of three, so this one alone
+It missed no read in three runs. The comparison at `ddcd745`, below, fell behind in one of three, so this one alone
 would overstate the margin.
 
 | | `baseline` | Current | Target |
@@ -189,3 +189,28 @@ Uploads of 16 KiB per second, with all server processes on 8 cores. Holdfast syn
 | Busy host | 256 | 4,029 | | 2,352 | 1.7 |
 
 The target, a ratio of 2, is missed. Each upload waits for three syncs in sequence, so a busy host slows Holdfast more than SeaweedFS.
+
+## The comparison with the baseline at `ddcd745`
+
+The tag `baseline` and the current version ran alternately, both with `GOMAXPROCS=8`. Cells give the three runs in order. The host
+withheld CPU time from the machine, most of it in the first pair.
+
+| | `baseline` | Current | Target |
+| --- | --- | --- | --- |
+| Cores withheld, mean | 4.6, 3.9, 2.3 | 3.7, 3.1, 0.4 | |
+| Worst hour's miss rate | 33%, 41%, 13% | **23%**, 0, 0 | 0.01% |
+| Misses in 998,735 reads | 273,948; 286,860; 89,314 | 48,075; 0; 0 | |
+| p50, ms | 246, 265, 119 | 1.9, 1.4, 0.9 | |
+| p99, ms | 1,331; 1,426; 1,102 | 1,053; 38; 33 | |
+| p99.9, ms | 1,868; 2,020; 1,519 | 1,649; 97; 115 | |
+| p99 of the worst hour over that of 20:00 | | **47**, 1.0, 1.8 | 2 |
+| Upload p50, ms | 271, 292, 213 | 13, 13, 8 | |
+| Uploads refused, violations, unreachable files, repair bytes | 0 | 0 | |
+| Completion bytes, MB | 0.9, 2.1, 0.5 | 0.3, 0.5, 0.01 | |
+| Copies per file | 7.99 | 8.00 | |
+
+Nine in ten misses are reads that the generator could not send, because 8,000 were already in flight. **The margin is thin, and
+nothing sheds load:** the first current run had a p99 under 40 ms for three hours, and then fell behind until its end.
+
+On a quiet host the gateways use 10 cores, the peers 5.4 (12 at `baseline`), the coordinators 3 and the generator 3. A peer's
+proportional set size is 6 MB. The most stable 5% of peers serve 9 to 11% of the fetches, and 16 to 20% of the bytes.
