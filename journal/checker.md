@@ -24,7 +24,7 @@ written before the implementation was read; its source was opened afterwards, to
 
 All three needed a target of 3 or 4, and the first two a departure timeout of seconds. The default settings showed none.
 
-## An open violation
+## A repeated upload over the copy limit
 
 At `a3c9e24`, seed 19007 (target 3, spare 2, departure timeout 2 s) broke `copy-limit` once. Four clusters shared six cores.
 
@@ -39,8 +39,34 @@ The logs do not name the rejoining holder; that it is peer-0 is inferred from th
 upload wrote another. The design lets a rejoining copy exceed the limit until it is reconciled, and the checker allows 5 s for that. But a holder
 that is kept for the spread stays rejoining for as long as it is needed, so a longer recovery time would not rule this out. The rule is unchanged.
 
-Two remedies are untried. Resetting the cleanup's backoff when the volume changes would shorten the excess. Accepting a rejoining holder's intact copy
-for known content would avoid it, but that holder must then not be dropped on the strength of an older verification.
+Commit `f05e3f8` fixes this case. When a rejoining holder has a committed file, the leader counts that file's copies, and offers only as many new targets as the
+limit leaves. If those do not give three groups, it refuses the upload. `TestReturningHolderKeepsOnlyTheFilesThatNeedIt` asserts the refusal.
+Seed 19007 then had no violation in 1,692,127 requests. That is weak evidence: it ran for 18 faults and never reused an expired holder's slot.
+
+Two other remedies are untried. Resetting the cleanup's backoff when the volume changes would shorten an excess. Accepting a rejoining holder's intact copy
+for known content would avoid the refusal, but that holder must then not be dropped on the strength of an older verification.
+
+## Findings at `f05e3f8`
+
+**Repair can still exceed the limit.** A transfer to a holder that has a slot but lacks the file checks no count. To reproduce it, take the final state of
+`TestReturningHolderKeepsOnlyTheFilesThatNeedIt` (limit 3) with the volume's first file as the one that needs the rejoining holder. Let the holder that lacks it
+accept writes, and take another active holder offline. Repair wrote a fourth copy, and the rejoining holder's was removed 32 simulated seconds later.
+`startCompletion` has no count either; that case was not reproduced. Neither was a second gap in the fix: a copy that an upload has written but not
+committed is not counted when that upload, or a concurrent one, asks for targets again.
+
+**The fix's refusal does not end by itself.** In the same state, with all peers online, a repeated upload was still refused after seven simulated days. The
+rejoining holder stays because the file needs its group, and repair does not start because the file is at `floor`.
+
+**Reads failed after a partition, on separate machines.** Gateway-0, a coordinator and four peers were cut off from 33.0 to 42.4 s. Eleven reads at gateway-1 violate
+`readability` with a recovery time of 5 s. The four that the report prints began at 42.8 to 43.1 s and answered 503 after about 3.3 s. Their holder, peer-7, was on
+gateway-1's side, and was linked to gateway-0 and gateway-2. The probable cause, which was not confirmed: gateway-0 was responsive again while its old connection
+to peer-7 still waited for a TCP retransmission, and the read was not repeated through gateway-2. The recovery time of 25 s excuses these four only by coincidence,
+because peer-7's power loss had ended at 18.7 s.
+
+**Seed 20005 failed because of the checker.** `full-disk` on coordinator-1 ended at 65.5 s by unlinking the filler without a sync. A power loss at 67.6 s restored the
+filler, which was still on the disk minutes later. The coordinator exited at its next failed log write (`crash`). After its restart it retried Pebble's flush
+without end, and never listened. When coordinator-2 restarted too, the catalog stopped, as `docs/consensus.md` describes for one voter down and a second
+restarted. The audit had 370 `convergence` violations when it was interrupted, and no other rule was violated. The heal should sync the file system.
 
 ## Where the checker was wrong
 
@@ -155,3 +181,26 @@ holdfast-lab check --seed 7500 --seeds 3 --parallel 1 --duration 50s --read-rate
 Commit `e635dc5` also ran on 13 separate virtual machines, set up from the [deployment guide](../docs/deployment.md)
 without systemd: 3 coordinators, 3 gateways with HTTPS and 12 peers, with `target` 3 and `spare` 3. Four power losses, one of them on every
 server and peer, two partitions and two one-way partitions caused no violation in 338,276 requests.
+
+### At `a3c9e24`
+
+```sh
+unshare -m holdfast-lab check --seed 19002 --seeds 4 --parallel 4 --operations 500000 --read-rate 30000 --write-rate 150 \
+    --clock-skew-source . --loop-disks --directory /dev/shm/check
+```
+
+At commit `a3c9e24`, ten new seeds gave [one violation of `copy-limit`](#a-repeated-upload-over-the-copy-limit), and none of any other rule. They were this
+command, the same with `--seed 19006`, and seeds 19000 and 19001 without clock skew. They saturated 6 cores of a shared 32-vCPU AMD EPYC
+virtual machine, with real processes on loopback and the disk images in memory. Two thirds of the requests by hash were cache hits, which test little.
+
+| Quantity | Count |
+| --- | --- |
+| Requests by hash; cache hits among them | 5,337,222; 3,547,028 |
+| Requests by name; listings; multipart uploads | 258,179; 10,487; 10,896 |
+| Faults | 536 |
+| Acknowledgements checked against disks | 36,737 |
+| Keys found linearizable; keys left undecided by the search's 10 s timeout | 10,553; 7 |
+| Reads with a provably reachable holder, all answered | 792,906 |
+| Failed reads of stored files without such a holder | 19,064 |
+| Repair copies | 7,507 |
+| Files that reached the copy limit | 5,832 |
