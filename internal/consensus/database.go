@@ -57,7 +57,7 @@ func makeLogKey(index uint64) []byte {
 
 func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          zeroFillingFS{h.config.filesystem},
+		FS:                          zeroFillingFS{markerOrderingFS{h.config.filesystem}},
 		Cache:                       h.cache,
 		Logger:                      libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

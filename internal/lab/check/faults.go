@@ -127,7 +127,7 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 	case faultStalledDisk:
 		return disk.thaw, disk.freeze()
 	case faultFullDisk:
-		return func() error { return t.healWriteErrors(name, os.Remove(disk.getFillerPath())) }, disk.fill()
+		return func() error { return t.healWriteErrors(name, disk.removeFiller()) }, disk.fill()
 	case faultWriteErrors:
 		restore, err := failWrites(t.findProcess(name))
 		return func() error { restore(); return t.healWriteErrors(name, nil) }, err

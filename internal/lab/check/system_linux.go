@@ -85,6 +85,16 @@ func (d loopDisk) thaw() error { return d.control(ioctlThaw, 0) }
 
 func (d loopDisk) getFillerPath() string { return filepath.Join(d.mountPoint, "filler") }
 
+// removeFiller syncs the removal, so that a power loss does not fill the disk again.
+func (d loopDisk) removeFiller() error {
+	root, err := d.open()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return errors.Join(os.Remove(d.getFillerPath()), root.Sync())
+}
+
 // fill allocates all free space to a file.
 func (d loopDisk) fill() error {
 	root, err := d.open()

@@ -18,7 +18,7 @@ func (loopDisk) cutPower() error         { return errors.ErrUnsupported }
 func (loopDisk) freeze() error           { return errors.ErrUnsupported }
 func (loopDisk) thaw() error             { return errors.ErrUnsupported }
 func (loopDisk) fill() error             { return errors.ErrUnsupported }
-func (d loopDisk) getFillerPath() string { return d.mountPoint }
+func (loopDisk) removeFiller() error { return errors.ErrUnsupported }
 
 func failWrites(int) (func(), error) { return nil, errors.ErrUnsupported }
 
