@@ -67,6 +67,7 @@ because peer-7's power loss had ended at 18.7 s.
 filler, which was still on the disk minutes later. The coordinator exited at its next failed log write (`crash`). After its restart it retried Pebble's flush
 without end, and never listened. When coordinator-2 restarted too, the catalog stopped, as `docs/consensus.md` describes for one voter down and a second
 restarted. The audit had 370 `convergence` violations when it was interrupted, and no other rule was violated. The heal should sync the file system.
+Run again by itself, the seed had no violation in 1,258,406 requests.
 
 ## Where the checker was wrong
 
