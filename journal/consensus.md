@@ -64,3 +64,8 @@ runs alone, and requires that every replica applies the command instead of requi
 
 Snapshots ran at 773,000 records/s for 2 million records, including the membership change. Extrapolated, not measured,
 200 million records take over 4 minutes, which is why a leader retains its log for a member that is being rebuilt.
+
+## A marker without its manifest
+
+The test that crashes a database at every file operation failed in 9 of 40 runs: Pebble creates a manifest and then the marker that names it, and syncs the
+directory only after both. A crash that keeps directory entries out of order leaves a database that does not open. The directory is now synced before each marker.
