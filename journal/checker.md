@@ -63,6 +63,8 @@ gateway-1's side, and was linked to gateway-0 and gateway-2. The probable cause,
 to peer-7 still waited for a TCP retransmission, and the read was not repeated through gateway-2. The recovery time of 25 s excuses these four only by coincidence,
 because peer-7's power loss had ended at 18.7 s.
 
+The checker now syncs the removal that the next paragraph describes.
+
 **Seed 20005 failed because of the checker.** `full-disk` on coordinator-1 ended at 65.5 s by unlinking the filler without a sync. A power loss at 67.6 s restored the
 filler, which was still on the disk minutes later. The coordinator exited at its next failed log write (`crash`). After its restart it retried Pebble's flush
 without end, and never listened. When coordinator-2 restarted too, the catalog stopped, as `docs/consensus.md` describes for one voter down and a second
