@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +12,7 @@ type markerOrderingFS struct{ vfs.FS }
 
 func (fs markerOrderingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		directory, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

@@ -162,6 +162,9 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 // countSpareCopies returns how many copies an upload may write. The volume's slots enforce the limit, unless a rejoining
 // holder has the file: its copy counts, but takes no slot.
 func (l *Leader) countSpareCopies(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) int {
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
+		return math.MaxInt
+	}
 	count, hasRejoiningCopy := l.Settings.GetCopyLimit(), false
 	for _, holder := range l.Shard.GetVolume(file.VolumeId).Holders {
 		mayHaveCopy := holder.HasFile(file.Generation) || slices.Contains(failedPeerIDs, holder.PeerID)
@@ -170,7 +173,7 @@ func (l *Leader) countSpareCopies(table *roster.Table, file *catalogpb.FileRecor
 			hasRejoiningCopy = hasRejoiningCopy || holder.State == catalog.HolderExpired
 		}
 	}
-	if !hasRejoiningCopy || file.State != catalogpb.FileRecord_STATE_COMMITTED {
+	if !hasRejoiningCopy {
 		return math.MaxInt
 	}
 	return count
