@@ -18,7 +18,7 @@ import (
 
 const (
 	// Writes go to the newest writtenKeyCount keys, and a key is added every contendedFileLifetime. That bounds the
-	// changes with an unknown outcome of each key, in whose number the search for a linearization is exponential.
+	// changes with an unknown outcome of each key, any of which can explain a later read.
 	writtenKeyCount      = 6
 	linearizationTimeout = 10 * time.Second
 	// disksToLoseFile is the number of peers' disks whose faults can destroy an acknowledged file.
@@ -151,18 +151,6 @@ func (w *Workload) decodeMetadata(answer []byte) string {
 	return fmt.Sprintf("metadata %.300q", answer)
 }
 
-// registerModel is one key. The bucket exists throughout, so a change is never answered with 404.
-var registerModel = porcupine.Model{
-	Init: func() any { return "" },
-	Step: func(state, input, _ any) (bool, any) {
-		operation := input.(NameOperation)
-		if operation.isRead() {
-			return operation.Value == state, state
-		}
-		return operation.Status != http.StatusNotFound, operation.Value
-	},
-}
-
 // checkNames requires that each key is linearizable, and readable in the last audit.
 func (v *verifier) checkNames(operations []NameOperation, clockError time.Duration) {
 	slices.SortFunc(operations, func(a, b NameOperation) int { return cmp.Compare(a.Start, b.Start) })
@@ -183,32 +171,30 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 		if last.IsAudit && len(alteredPeers) < disksToLoseFile {
 			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
 		}
-		if result := porcupine.CheckOperationsTimeout(registerModel, convertNameOperations(history, clockError), linearizationTimeout); result == porcupine.Unknown {
-			v.report.Paths["keys whose search for a linearization timed out"]++
-		} else {
-			v.require(RuleNameOrder, result == porcupine.Ok, 0, history[0].Start, describe)
-		}
+		result := checkLinearizability(convertNameOperations(history, clockError), linearizationTimeout)
+		v.require(RuleNameDecided, result != porcupine.Unknown, 0, history[0].Start, describe)
+		// The bucket exists throughout, so a change is never answered with 404.
+		isDenied := slices.ContainsFunc(history, func(o NameOperation) bool { return !o.isRead() && o.Status == http.StatusNotFound })
+		v.require(RuleNameOrder, result != porcupine.Illegal && !isDenied, 0, history[0].Start, describe)
 	}
 }
 
-// convertNameOperations omits failed reads, and failed puts whose value no read returned.
-func convertNameOperations(history []NameOperation, clockError time.Duration) (converted []porcupine.Operation) {
-	readValues := map[string]bool{}
+// convertNameOperations numbers the values, and omits failed reads.
+func convertNameOperations(history []NameOperation, clockError time.Duration) (accesses []access) {
+	numbers := map[string]int{"": initialValue}
 	for _, operation := range history {
-		if operation.isRead() && operation.isAnswered() {
-			readValues[operation.Value] = true
-		}
-	}
-	for _, operation := range history {
-		end := operation.End + clockError
+		period := interval{operation.Start - clockError, operation.End + clockError}
 		if !operation.isAnswered() {
-			if end = maxTime; operation.isRead() || !readValues[operation.Value] {
+			if period.end = maxTime; operation.isRead() {
 				continue
 			}
 		}
-		converted = append(converted, porcupine.Operation{Input: operation, Call: int64(operation.Start - clockError), Return: int64(end)})
+		if _, ok := numbers[operation.Value]; !ok {
+			numbers[operation.Value] = len(numbers)
+		}
+		accesses = append(accesses, access{period, operation.isRead(), numbers[operation.Value]})
 	}
-	return converted
+	return accesses
 }
 
 func (v *verifier) describeNameOperations(history []NameOperation) (text string) {

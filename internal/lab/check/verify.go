@@ -23,6 +23,7 @@ const (
 	RulePhantomCopy     = "phantom-copy"
 	RuleConvergence     = "convergence"
 	RuleNameOrder       = "name-order"
+	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
 	RuleMultipart       = "multipart"
 	RuleCrash           = "crash"

@@ -147,6 +147,7 @@ func TestRules(t *testing.T) {
 		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
 		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
 		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":     {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
 		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
 		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
 		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
