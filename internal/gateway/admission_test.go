@@ -2,12 +2,21 @@ package gateway
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // exhaustReadCredit makes the gateway appear out of CPU until resume is called.
@@ -109,5 +118,84 @@ func TestSlowUploadHoldsItsSlotOnlyBriefly(t *testing.T) {
 				t.Errorf("Admit returned %v; expected %v", err, expected)
 			}
 		}
+	})
+}
+
+// exhaustUploadSlots leaves room for one waiting upload until release is called.
+func exhaustUploadSlots(t *testing.T, g *Gateway) (release func()) {
+	g.admission.uploads = admission.NewQueue(admission.Config{Window: 1, MaxWaiting: 1})
+	_, err := g.admission.uploads.Admit(t.Context(), new(admission.Ticket), 1, 0)
+	testutil.RequireNoError(t, err)
+	return func() { g.admission.uploads.Release(1) }
+}
+
+// expectUploadRefusals displaces one upload from the queue of exhaustUploadSlots, and lets a second reach its deadline.
+func expectUploadRefusals(t *testing.T, c *mockCluster, g *Gateway, size int) {
+	var uploads sync.WaitGroup
+	for seed, expected := range []error{admission.ErrQueueFull, admission.ErrDeadline} {
+		uploads.Go(func() {
+			if _, err := storeFile(t, g, c.generateFile(uint64(seed), size), -1); !errors.Is(err, ErrOverloaded) || !errors.Is(err, expected) {
+				t.Errorf("an upload of %d bytes returned %v; expected %v", size, err, expected)
+			}
+		})
+		synctest.Wait()
+	}
+	uploads.Wait()
+}
+
+func TestUploadRefusedInOverloadWritesNothing(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		release := exhaustUploadSlots(t, g)
+		expectUploadRefusals(t, c, g, 100)
+		expectUploadRefusals(t, c, g, 3<<20)
+		release()
+		time.Sleep(time.Minute)
+		if appendCount := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }); appendCount > 0 || len(c.records) > 0 {
+			t.Errorf("refused uploads caused %d appends and %d catalog records; expected none", appendCount, len(c.records))
+		}
+		expectStore(t, g, c.generateFile(0, 100), true)
+	})
+}
+
+func TestAdmissionMetricsCountWaitsAndQueueLengths(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		resume, release := exhaustReadCredit(t, g), exhaustUploadSlots(t, g)
+		synctest.Wait()
+		// The gauges must refer to the replaced queues.
+		registry := prometheus.NewRegistry()
+		var err error
+		g.metrics, err = newMetrics(g, registry)
+		testutil.RequireNoError(t, err)
+		expectSeries := func(expected ...string) {
+			t.Helper()
+			synctest.Wait()
+			response := httptest.NewRecorder()
+			promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			var actual []string
+			for line := range strings.Lines(response.Body.String()) {
+				if series, ok := strings.CutPrefix(line, "holdfast_gateway_admission_"); ok {
+					actual = append(actual, strings.TrimSpace(series))
+				}
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("the admission series are %q; expected %q", actual, expected)
+			}
+		}
+		expectRead(t, g, c.addFile(10, 100, 1), ErrOverloaded)
+		expectUploadRefusals(t, c, g, 100)
+		var requests sync.WaitGroup
+		requests.Go(func() { expectRead(t, g, c.addFile(11, 100, 1), nil) })
+		requests.Go(func() { expectRead(t, g, c.addFile(12, 100, 1), nil) })
+		requests.Go(func() { expectStore(t, g, c.generateFile(13, 100), true) })
+		expectSeries("waiting_reads 2", "waiting_uploads 1", `waits_total{kind="read",result="deadline"} 1`,
+			`waits_total{kind="upload",result="deadline"} 1`, `waits_total{kind="upload",result="queue_full"} 1`)
+		time.Sleep(time.Millisecond)
+		resume()
+		release()
+		requests.Wait()
+		// This upload does not wait.
+		expectStore(t, g, c.generateFile(14, 100), true)
+		expectSeries("waiting_reads 0", "waiting_uploads 0", `waits_total{kind="read",result="admitted"} 2`, `waits_total{kind="read",result="deadline"} 1`,
+			`waits_total{kind="upload",result="admitted"} 1`, `waits_total{kind="upload",result="deadline"} 1`, `waits_total{kind="upload",result="queue_full"} 1`)
 	})
 }
