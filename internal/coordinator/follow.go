@@ -130,7 +130,11 @@ func (c *coordinator) saveModels(ctx context.Context) error {
 
 // lead serves a group while this replica leads it, and starts again whenever the roster is replaced.
 func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
-	<-c.opened
+	select {
+	case <-c.opened:
+	case <-ctx.Done(): // If Open fails, it waits for this call to return.
+		return
+	}
 	if group.ID() != wire.RootGroup {
 		var indexer sync.WaitGroup
 		defer indexer.Wait()
