@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/selwyn-commons/holdfast/internal/rawsocket"
 )
 
 const (
@@ -68,7 +70,7 @@ func (w *socketWriter) writeBytes(p []byte, mayWait bool) (int, error) {
 // writeAvailable returns false to wait until the socket is writable.
 func (w *socketWriter) writeAvailable(fd uintptr) bool {
 	for len(w.unwritten) > 0 && w.err == nil {
-		switch count, err := writeSocket(fd, w.unwritten); {
+		switch count, err := rawsocket.Write(fd, w.unwritten); {
 		case err == nil:
 			w.unwritten = w.unwritten[count:]
 		case errors.Is(err, syscall.EAGAIN):
@@ -162,5 +164,5 @@ func (r *socketReader) readOnce(fd uintptr, buffer []byte) (int, error) {
 		return syscall.Read(int(fd), buffer)
 	}
 	r.readCount++
-	return readSocket(fd, buffer)
+	return rawsocket.Read(fd, buffer)
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/httpconn"
 )
 
 // Causes of a missed read or a failed upload. An unexpected HTTP status is reported as "status_CODE".
@@ -93,13 +95,13 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 		violation string
 	)
 	r := request{method: http.MethodGet, path: "/v1/files/" + hex.EncodeToString(f.hash[:])}
-	r.handleResponse = func(response *response) (err error) {
-		if status = response.statusCode; status != http.StatusOK {
-			errorBody, err = readSmallBody(response)
+	r.handleResponse = func(response *httpconn.Response) (err error) {
+		if status = response.StatusCode; status != http.StatusOK {
+			errorBody, err = response.ReadSmallBody()
 			return err
 		}
-		result.cacheHit = response.isCacheHit
-		return g.content.verifyContent(response.body, f)
+		result.cacheHit = response.IsCacheHit
+		return g.content.verifyContent(response.Body, f)
 	}
 	retried, err := g.sendWithRetry(&r, deadline, func(pool *gatewayPool, err error) bool {
 		// A gateway that dies cannot finish its responses; one that still serves has no reason to cut a body short.
@@ -139,9 +141,9 @@ func isHealthy(pool *gatewayPool, deadline time.Time) bool {
 
 // newHealthRequest returns a request for /healthz that sets isOK when the status is 200.
 func newHealthRequest(isOK *bool) *request {
-	return &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *response) error {
-		*isOK = response.statusCode == http.StatusOK
-		_, err := readSmallBody(response)
+	return &request{method: http.MethodGet, path: "/healthz", handleResponse: func(response *httpconn.Response) error {
+		*isOK = response.StatusCode == http.StatusOK
+		_, err := response.ReadSmallBody()
 		return err
 	}}
 }
@@ -156,9 +158,9 @@ func (g *Generator) uploadFile(f file) outcome {
 	retried, err := g.sendWithRetry(&request{
 		method: http.MethodPut, path: "/v1/files", bodySize: f.size,
 		writeBody: func(writer io.Writer) error { return g.content.writeContent(writer, f) },
-		handleResponse: func(response *response) (err error) {
-			status = response.statusCode
-			body, err = readSmallBody(response)
+		handleResponse: func(response *httpconn.Response) (err error) {
+			status = response.StatusCode
+			body, err = response.ReadSmallBody()
 			return err
 		},
 	}, deadline, nil)
@@ -194,9 +196,9 @@ func (g *Generator) FetchJSON(path string, value any) error {
 		status int
 		body   []byte
 	)
-	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *response) (err error) {
-		status = response.statusCode
-		body, err = readSmallBody(response)
+	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *httpconn.Response) (err error) {
+		status = response.StatusCode
+		body, err = response.ReadSmallBody()
 		return err
 	}}, time.Now().Add(queryTimeout), nil)
 	if err == nil && status != http.StatusOK {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -13,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/httpconn"
 )
 
 const (
@@ -20,12 +21,9 @@ const (
 	maxIdleTime = 20 * time.Second
 	// dialTimeout leaves time for the retry on another gateway.
 	dialTimeout = 2 * time.Second
-	// maxJSONBytes bounds every response body that is not file content.
-	maxJSONBytes = 1 << 20
 )
 
-// gatewayPool keeps HTTP/1.1 connections to one gateway. Each exchange runs on its caller's goroutine, without the two
-// extra goroutines per connection and the hidden retries of http.Transport. The callers bound the connection count.
+// gatewayPool keeps HTTP/1.1 connections to one gateway. The callers bound the connection count.
 type gatewayPool struct {
 	address string
 	useTLS  bool
@@ -38,25 +36,9 @@ type gatewayPool struct {
 }
 
 type connection struct {
-	net.Conn
-	socket        socket
-	reader        *bufio.Reader
-	response      response
+	*httpconn.Conn
 	requestBuffer []byte
 	idleSince     time.Time
-}
-
-// socket reads responses. sendBeforeRead may delay a request until the next Read, which then reports its failure.
-type socket interface {
-	io.Reader
-	sendBeforeRead(request []byte) error
-}
-
-type plainSocket struct{ net.Conn }
-
-func (s plainSocket) sendBeforeRead(request []byte) error {
-	_, err := s.Write(request)
-	return err
 }
 
 // request is one HTTP exchange. handleResponse returns nil only after it has consumed the body.
@@ -64,7 +46,7 @@ type request struct {
 	method, path   string
 	bodySize       int64
 	writeBody      func(io.Writer) error
-	handleResponse func(*response) error
+	handleResponse func(*httpconn.Response) error
 }
 
 func newGatewayPool(baseURL, token string) (*gatewayPool, error) {
@@ -112,8 +94,7 @@ func (p *gatewayPool) dialConnection(deadline time.Time) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := newSocket(conn)
-	return &connection{Conn: conn, socket: socket, reader: bufio.NewReaderSize(socket, 32<<10)}, nil
+	return &connection{Conn: httpconn.New(conn)}, nil
 }
 
 func (p *gatewayPool) closeIdleConnections() {
@@ -162,26 +143,18 @@ func (p *gatewayPool) runExchange(conn *connection, r *request, deadline time.Ti
 	}
 	conn.requestBuffer = append(text, "\r\n"...)
 	var writeErr error
-	if r.writeBody == nil && conn.reader.Buffered() == 0 {
-		err = conn.socket.sendBeforeRead(conn.requestBuffer)
+	if r.writeBody == nil {
+		err = conn.SendRequest(conn.requestBuffer)
 	} else if _, err = conn.Write(conn.requestBuffer); err == nil && r.writeBody != nil {
 		// A gateway may refuse an upload before it has read the body, so a response can follow a write error.
 		writeErr = r.writeBody(conn.Conn)
 	}
+	if err != nil {
+		return false, err
+	}
+	response, err := conn.ReadResponse()
 	if err == nil {
-		err = conn.response.readHead(conn.reader)
+		err = r.handleResponse(response)
 	}
-	if err == nil {
-		err = r.handleResponse(&conn.response)
-	}
-	return err == nil && writeErr == nil && !conn.response.shouldClose, err
-}
-
-// readSmallBody reads a body that is not file content.
-func readSmallBody(response *response) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(response.body, maxJSONBytes+1))
-	if err == nil && len(body) > maxJSONBytes {
-		return nil, fmt.Errorf("body of status %d exceeds %d bytes", response.statusCode, maxJSONBytes)
-	}
-	return body, err
+	return err == nil && writeErr == nil && !response.ShouldClose, err
 }

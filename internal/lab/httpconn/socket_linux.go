@@ -1,15 +1,17 @@
-package load
+package httpconn
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
+
+	"github.com/selwyn-commons/holdfast/internal/rawsocket"
 )
 
 // rawSocket sends a request and awaits its response in one operation of the network poller, which saves the read that
-// would find nothing. Its system calls never block, so they bypass the scheduler.
+// would find nothing.
 type rawSocket struct {
 	conn net.Conn
 	raw  syscall.RawConn
@@ -17,7 +19,7 @@ type rawSocket struct {
 	tryExchange    func(fd uintptr) bool
 	unsent, buffer []byte
 	count          int
-	errno          syscall.Errno
+	err            error
 }
 
 func newSocket(conn net.Conn) socket {
@@ -49,8 +51,8 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		return s.Read(buffer)
-	case s.errno != 0:
-		return 0, os.NewSyscallError("read", s.errno)
+	case s.err != nil:
+		return 0, os.NewSyscallError("read", s.err)
 	case s.count == 0 && len(buffer) > 0:
 		return 0, io.EOF
 	}
@@ -60,19 +62,14 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 // exchangeAvailable returns false to wait until the socket is readable.
 func (s *rawSocket) exchangeAvailable(fd uintptr) bool {
 	if len(s.unsent) > 0 {
-		count, _ := transferBytes(syscall.SYS_WRITE, fd, s.unsent)
-		s.unsent = s.unsent[count:]
+		if count, err := rawsocket.Write(fd, s.unsent); err == nil {
+			s.unsent = s.unsent[count:]
+		}
 		return len(s.unsent) > 0
 	}
-	s.count, s.errno = transferBytes(syscall.SYS_READ, fd, s.buffer)
-	return s.errno != syscall.EAGAIN
-}
-
-func transferBytes(trap, fd uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-		if errno != syscall.EINTR {
-			return max(int(count), 0), errno
+		if s.count, s.err = rawsocket.Read(fd, s.buffer); !errors.Is(s.err, syscall.EINTR) {
+			return !errors.Is(s.err, syscall.EAGAIN)
 		}
 	}
 }

@@ -1,20 +1,33 @@
-package load
+package httpconn
 
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 )
 
-// response is what the generator uses of an HTTP response.
-type response struct {
-	statusCode              int
-	isCacheHit, shouldClose bool
-	body                    io.Reader
+// maxSmallBodyBytes bounds every response body that is not file content.
+const maxSmallBodyBytes = 1 << 20
+
+// Response is the part of an HTTP response that the load generators use.
+type Response struct {
+	StatusCode              int
+	IsCacheHit, ShouldClose bool
+	Body                    io.Reader
 	// sized is the body after a plain head.
 	sized sizedBody
+}
+
+// ReadSmallBody reads a body that is not file content.
+func (r *Response) ReadSmallBody() ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxSmallBodyBytes+1))
+	if err == nil && len(body) > maxSmallBodyBytes {
+		return nil, fmt.Errorf("body of status %d exceeds %d bytes", r.StatusCode, maxSmallBodyBytes)
+	}
+	return body, err
 }
 
 // sizedBody reads a body with a Content-Length.
@@ -37,27 +50,27 @@ func (b *sizedBody) Read(buffer []byte) (int, error) {
 
 // readHead replaces r with the next response from reader. net/http, whose header map costs an eighth of the generator's
 // CPU time, parses every head but a plain one.
-func (r *response) readHead(reader *bufio.Reader) error {
+func (r *Response) readHead(reader *bufio.Reader) error {
 	if _, err := reader.Peek(1); err != nil {
 		return err
 	}
 	buffered, _ := reader.Peek(reader.Buffered())
 	if headSize, ok := r.parsePlainHead(buffered); ok {
-		r.sized.reader, r.body = reader, &r.sized
+		r.sized.reader, r.Body = reader, &r.sized
 		_, err := reader.Discard(headSize)
 		return err
 	}
 	parsed, err := http.ReadResponse(reader, nil) //nolint:bodyclose // The connection owns the body.
 	if err == nil {
-		*r = response{statusCode: parsed.StatusCode, isCacheHit: parsed.Header.Get("X-Cache") == "hit", shouldClose: parsed.Close, body: parsed.Body}
+		*r = Response{StatusCode: parsed.StatusCode, IsCacheHit: parsed.Header.Get("X-Cache") == "hit", ShouldClose: parsed.Close, Body: parsed.Body}
 	}
 	return err
 }
 
 // parsePlainHead accepts a complete, valid head with status 200 and one Content-Length, after which the connection stays open.
-func (r *response) parsePlainHead(data []byte) (headSize int, ok bool) {
+func (r *Response) parsePlainHead(data []byte) (headSize int, ok bool) {
 	rest, ok := bytes.CutPrefix(data, []byte("HTTP/1.1 200 OK\r\n"))
-	*r = response{statusCode: http.StatusOK}
+	*r = Response{StatusCode: http.StatusOK}
 	hasLength, hasCacheResult := false, false
 	for ok {
 		var line []byte
@@ -65,18 +78,18 @@ func (r *response) parsePlainHead(data []byte) (headSize int, ok bool) {
 			return len(data) - len(rest), ok && hasLength
 		}
 		name, value, hasValue := bytes.Cut(line, []byte(": "))
-		isNamed := func(expected string) bool {
+		hasName := func(expected string) bool {
 			return len(name) == len(expected) && bytes.EqualFold(name, []byte(expected))
 		}
 		switch {
-		case !hasValue || !isValidField(name, value) || isNamed("Connection") || isNamed("Transfer-Encoding"):
+		case !hasValue || !isValidField(name, value) || hasName("Connection") || hasName("Transfer-Encoding"):
 			return 0, false
-		case isNamed("Content-Length"):
+		case hasName("Content-Length"):
 			length, err := strconv.ParseUint(string(value), 10, 63)
 			ok = ok && err == nil && !hasLength
 			r.sized.remainingBytes, hasLength = int64(length), true
-		case isNamed("X-Cache") && !hasCacheResult:
-			r.isCacheHit, hasCacheResult = string(bytes.Trim(value, " ")) == "hit", true
+		case hasName("X-Cache") && !hasCacheResult:
+			r.IsCacheHit, hasCacheResult = string(bytes.Trim(value, " ")) == "hit", true
 		}
 	}
 	return 0, false

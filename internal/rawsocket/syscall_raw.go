@@ -1,6 +1,6 @@
 //go:build linux && !race
 
-package link
+package rawsocket
 
 import (
 	"syscall"
@@ -10,11 +10,13 @@ import (
 // The sockets are non-blocking, so these calls bypass the scheduler. An ordinary system call wakes the runtime's monitor
 // thread, which costs a mostly idle process more than the request does; see journal/main-job.md.
 
-func readSocket(fd uintptr, buffer []byte) (int, error) {
+// Read is read(2) on a non-blocking socket.
+func Read(fd uintptr, buffer []byte) (int, error) {
 	return transferBytes(syscall.SYS_READ, fd, buffer)
 }
 
-func writeSocket(fd uintptr, data []byte) (int, error) {
+// Write is write(2) on a non-blocking socket.
+func Write(fd uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_WRITE, fd, data)
 }
 

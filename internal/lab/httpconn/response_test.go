@@ -1,4 +1,4 @@
-package load
+package httpconn
 
 import (
 	"bufio"
@@ -11,7 +11,7 @@ import (
 const plainResponse = "HTTP/1.1 200 OK\r\nEtag: \"a\"\r\nContent-Length: 4\r\nX-Cache: hit\r\n\r\nbodyHTTP"
 
 func TestPlainHeadBypassesNetHTTP(t *testing.T) {
-	var parsed response
+	var parsed Response
 	if size, ok := parsed.parsePlainHead([]byte(plainResponse)); !ok || plainResponse[size:] != "bodyHTTP" {
 		t.Fatalf("parsePlainHead returned %d and %v; expected the offset of the body", size, ok)
 	}
@@ -28,7 +28,7 @@ func FuzzReadHeadEqualsNetHTTP(f *testing.F) {
 		f.Add(strings.Replace(plainResponse, "Etag", field+"\r\nEtag", 1))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		var actual response
+		var actual Response
 		err := actual.readHead(bufio.NewReader(strings.NewReader(text)))
 		expected, expectedErr := http.ReadResponse(bufio.NewReader(strings.NewReader(text)), nil) //nolint:bodyclose // It is in memory.
 		if (err == nil) != (expectedErr == nil) {
@@ -37,12 +37,12 @@ func FuzzReadHeadEqualsNetHTTP(f *testing.F) {
 		if err != nil {
 			return
 		}
-		body, err := io.ReadAll(actual.body)
+		body, err := io.ReadAll(actual.Body)
 		expectedBody, expectedErr := io.ReadAll(expected.Body)
 		if string(body) != string(expectedBody) || (err == nil) != (expectedErr == nil) {
 			t.Errorf("body is %q with error %v; expected %q with %v", body, err, expectedBody, expectedErr)
 		}
-		if actual.statusCode != expected.StatusCode || actual.shouldClose != expected.Close || actual.isCacheHit != (expected.Header.Get("X-Cache") == "hit") {
+		if actual.StatusCode != expected.StatusCode || actual.ShouldClose != expected.Close || actual.IsCacheHit != (expected.Header.Get("X-Cache") == "hit") {
 			t.Errorf("response is %+v; expected %+v", actual, expected)
 		}
 	})
