@@ -57,3 +57,30 @@ are over the limit. Their tombstones are marked, so that `recover` does not take
 The checker found a file with six copies at a limit of five. Its active holders spanned two groups, and two rejoining holders were both
 kept although either gave it a third. An eviction now counts the other rejoining holders' groups. Relying only on lower placement numbers
 would rule out mutual reliance without any argument about order, but fails when the needed holder has the higher number.
+
+## Writes beside a rejoining holder
+
+Slots bound only the holders that have one. The checker found an upload that wrote a sixth copy at a limit of five beside a rejoining
+holder, and a simulation showed the same for repair. An oracle that counts disks at every write, with no exemption for rejoining holders,
+then failed on 12 of 12 seeds of `TestRandomRejoinsCauseNoWriteOverLimit`. The older random test had exempted exactly these holders.
+
+| Option | Result |
+| --- | --- |
+| Count the copies on record, in uploads only | Built first (`f05e3f8`). It missed repair, owed copies, releases, uncommitted writes, and a holder that departs again before it is reconciled. It also refused some repeated uploads for ever. |
+| Count the copies on record, everywhere | Not built. Two requests, or two leaders, each see room for one copy and choose different holders. |
+| Refuse every write while slots and rejoining copies exceed the limit | Not built. A file whose only copy is on the rejoining holder could not be repaired. |
+| Reserve each file on each holder through Raft | Not built. It needs a fifth set per holder, an entry before each write, and a fence to release a reservation. |
+| Count every earlier slot as a copy | Built. It is a function of the record, so all writers agree without state. 0 of 72 runs of that test fail. |
+
+The cost of the chosen rule: a file may stay below the limit while an earlier slot that lacks it is offline. The slots already have that cost.
+A write that was decided before the return can still arrive after it. That is the return's excess, and reconciliation removes it.
+
+Rewriting a damaged copy obeys the rule too (`verify_only`). Otherwise a reader's report of the damage permits a repair onto an earlier slot while
+the upload's rewrite is in flight. A rejoining holder confirms a repeated upload only with a copy that `listDroppable` would keep, so one
+predicate decides both.
+
+### Wrong guess: an eviction can be permanent
+
+With the rule in place, 2 of the 12 seeds did not converge: a file stayed at two copies. An evicted copy's tombstone refused that generation for ever, so a
+holder that later regained a slot could never take the file again. Recording evictions in the catalog would not cover a peer that is dropped and chosen again.
+A surplus tombstone now names its placement, and readmission issues a new number. Tombstones without a placement keep their meaning.

@@ -113,17 +113,15 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	if !HasGeneration(file) || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
 		return reject(link.CodeAborted, "generation %d of volume %016x was aborted or deleted", command.Generation, command.VolumeId)
 	}
-	isSynced := func(holder *Holder) bool {
-		return holder.IsWritable() && slices.Contains(command.SyncedPlacements, holder.Placement)
-	}
-	syncedCount := 0
-	for _, holder := range t.getVolume(file.VolumeId).Holders {
-		if isSynced(&holder) {
-			syncedCount++
+	volume := t.getVolume(file.VolumeId)
+	var synced []uint32
+	for _, holder := range volume.Holders {
+		if volume.CanConfirm(&holder, file.Generation) && slices.Contains(command.SyncedPlacements, holder.Placement) {
+			synced = append(synced, holder.Placement)
 		}
 	}
-	if syncedCount < wire.AcknowledgementGroups {
-		return reject(link.CodeAborted, "%d active holders have synced the file; expected %d", syncedCount, wire.AcknowledgementGroups)
+	if len(synced) < wire.AcknowledgementGroups {
+		return reject(link.CodeAborted, "%d holders have synced the file; expected %d", len(synced), wire.AcknowledgementGroups)
 	}
 
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
@@ -139,7 +137,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
-		case isSynced(holder):
+		case slices.Contains(synced, holder.Placement):
 			if created || holder.Missing.Contains(file.Generation) {
 				t.meta.WrittenBytes += file.SealedSize
 			}

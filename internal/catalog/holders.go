@@ -67,8 +67,15 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	}
 	volume = t.editVolume(volume.ID)
 	*volume.FindPlacement(holder.Placement) = holder
-	if isRemoved {
+	isReadmitted := command.Change == catalogpb.ChangeHolder_CHANGE_READMIT
+	if isRemoved || isReadmitted {
 		volume.Holders = slices.DeleteFunc(volume.Holders, func(other Holder) bool { return other.Placement == holder.Placement })
+	}
+	if isReadmitted {
+		// The peer refuses evicted files under the old placement number.
+		volume.LastPlacement++
+		holder.Placement = volume.LastPlacement
+		volume.Holders = append(volume.Holders, holder)
 	}
 	return Result{}
 }

@@ -91,6 +91,22 @@ func TestCommitNeedsThreeActiveHolders(t *testing.T) {
 	}
 }
 
+func TestExpiredHolderConfirmsOnlyItsRecordedCopies(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.upload(makeFileID(1), 1, "")
+	shard.upload(makeFileID(2), 1, "")
+	shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(3), VolumeId: 1})
+	requireSuccess(t, shard.execute(&catalogpb.ChangeHolder{VolumeId: 1, Placement: 3, Change: catalogpb.ChangeHolder_CHANGE_EXPIRE}).Err)
+	shard.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{{VolumeId: 1, PeerId: 3, Evicted: []byte(seqset.Of(2))}}})
+	for index, expected := range []link.Code{link.CodeOK, link.CodeAborted, link.CodeAborted} {
+		commit := &catalogpb.CommitUpload{FileId: makeFileID(index + 1), VolumeId: 1, Generation: uint64(index + 1), SyncedPlacements: []uint32{1, 2, 3}}
+		if err := shard.execute(commit).Err; link.GetCode(err) != expected {
+			t.Errorf("commit of generation %d returned %v; expected %v", commit.Generation, err, expected)
+		}
+	}
+}
+
 func TestAbortedGenerationCannotCommit(t *testing.T) {
 	shard := openTestShard(t)
 	defer shard.close()

@@ -74,7 +74,8 @@ type Volume struct {
 	Inherited seqset.Set
 	// LiveBytes is the encrypted size of the live files, and FileBytes their size before encryption.
 	LiveBytes, FileBytes int64
-	Holders              []Holder
+	// Holders are in the order in which they last took a slot, which the leader uses to enforce the copy limit.
+	Holders []Holder
 }
 
 // FindPlacement returns the holder with a placement number, or nil.
@@ -112,6 +113,23 @@ func (v *Volume) ListCopies(holder *Holder) seqset.Set {
 		return ""
 	}
 	return v.Live.Subtract(holder.Missing)
+}
+
+// ListPossibleCopies returns the live and pending generations whose content is on a holder's disk as far as the record
+// shows, including copies whose removal is unconfirmed. A dead generation may have the content of any later one.
+func (v *Volume) ListPossibleCopies(holder *Holder) seqset.Set {
+	copies := v.Live.Subtract(holder.Missing).Union(holder.Unremoved)
+	for oldest := range holder.Unremoved.Subtract(v.Live).All() {
+		copies = copies.Union(seqset.Range(oldest, v.LastGeneration+1))
+		break
+	}
+	return copies.Intersect(v.Live.Union(v.Pending))
+}
+
+// CanConfirm reports whether a holder's synced copy counts toward the acknowledgement of an upload. A holder without
+// a slot receives no writes, so it confirms only the copies on record.
+func (v *Volume) CanConfirm(holder *Holder, generation uint64) bool {
+	return holder.IsWritable() || v.Live.Contains(generation) && holder.HasFile(generation)
 }
 
 // ListDead returns the generations that were deleted or aborted.

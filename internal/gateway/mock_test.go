@@ -56,6 +56,7 @@ type mockPeer struct {
 	id                              uint64
 	spec                            *wire.PeerSpec
 	isOffline, refusesCorruptRanges atomic.Bool
+	isVerifyOnly                    atomic.Bool
 	// ignoresAppends confirms appends without storing them.
 	ignoresAppends                    atomic.Bool
 	uplink, readDelay, claimedSize    atomic.Int64
@@ -362,6 +363,7 @@ func (c *mockCluster) beginUpload(_ context.Context, request *wire.BeginUploadRe
 			groups[group] = true
 			response.Targets = append(response.Targets, &wire.UploadTarget{
 				PeerId: peer.id, Placement: uint32(peer.id), Group: group, Zone: group % 2, HasCopy: slices.Contains(record.peerIDs, peer.id),
+				VerifyOnly: peer.isVerifyOnly.Load(),
 			})
 		}
 	}

@@ -30,6 +30,8 @@ type uploadTarget struct {
 	err              error
 	progressDeadline atomic.Pointer[time.Time]
 	writtenPartCount atomic.Int64
+	// verifyOnly is set while the copy limit forbids replacing a damaged copy.
+	verifyOnly atomic.Bool
 	// isYielding is set while the acknowledgement waits for other targets, which are further ahead.
 	isYielding atomic.Bool
 }

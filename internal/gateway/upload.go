@@ -213,6 +213,7 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 			s.targets[index] = &uploadTarget{peer: s.gateway.scheduler.getPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
 		}
 		target := s.targets[index]
+		target.verifyOnly.Store(offered.VerifyOnly)
 		target.group, target.zone, target.network = offered.Group, offered.Zone, offered.Network
 	}
 	return nil

@@ -171,6 +171,19 @@ func TestKnownContentHealsDamagedCopies(t *testing.T) {
 	})
 }
 
+func TestVerifyOnlyTargetConfirmsButIsNotWritten(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1, 2, 3)
+		c.peers[0].isVerifyOnly.Store(true)
+		expectStore(t, g, file, false)
+		c.peers[0].setCopy(file.id, nil)
+		expectRefusal(t, g, file, "1 targets failed")
+		if appendCount := c.peers[0].appendCount.Load(); appendCount != 0 {
+			t.Errorf("the target received %d appends; expected 0", appendCount)
+		}
+	})
+}
+
 func TestConcurrentEqualUploadsCreateOneFile(t *testing.T) {
 	runSimulation(t, 8, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.generateFile(1, 1000)

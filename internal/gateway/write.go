@@ -214,7 +214,10 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	if !isDamaged(damage) {
 		return damage
 	}
-	err := s.writeCopy(ctx, target)
+	err := damage
+	if !target.verifyOnly.Load() {
+		err = s.writeCopy(ctx, target)
+	}
 	if err == nil {
 		// A peer that is unaware of the damage may confirm the append without rewriting its copy.
 		err = s.verifyCopy(ctx, target)

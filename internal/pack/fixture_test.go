@@ -160,6 +160,10 @@ func (f *fixture) removeFile(file testFile) error {
 	return f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID, Files: []*wire.FileEntry{file.getEntry()}})
 }
 
+func (f *fixture) removeSurplusCopy(file testFile) error {
+	return f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID, Files: []*wire.FileEntry{file.getEntry()}, Surplus: true, Placement: f.placement})
+}
+
 func (f *fixture) readRange(file testFile, offset, length int) ([]byte, error) {
 	return f.Read(&wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Offset: int64(offset), Length: int64(length)})
 }

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
@@ -39,10 +40,24 @@ func mergeRecord(entry, r record) (record, bool) {
 			entry.kind = kindDamaged
 		}
 		return entry, true
-	case r.generation < entry.generation, r.generation == entry.generation && entry.kind == kindRemoved && r.kind == kindCopy:
+	case r.generation > entry.generation:
+	case r.generation < entry.generation,
+		entry.kind == kindRemoved && r.getLastPlacement() <= entry.getLastPlacement(),
+		r.kind == kindRemoved && r.getLastPlacement() < entry.getLastPlacement():
 		return entry, false
+	case r.kind == kindCopy:
+		// A delayed write must not expose the copy to a delayed removal.
+		r.placement = max(r.placement, entry.placement)
 	}
 	return r, true
+}
+
+// getLastPlacement returns the placement that wrote a copy, or the highest one to which a tombstone applies.
+func (r record) getLastPlacement() uint32 {
+	if r.kind == kindRemoved && r.placement == 0 {
+		return math.MaxUint32
+	}
+	return r.placement
 }
 
 // buildIndex has the result of applying records in order, but sorts once instead of inserting each. It overwrites records.

@@ -11,7 +11,7 @@ import (
 const surplusTombstoneSize = 1
 
 // Remove durably removes each file's generations up to the given one, and refuses later appends of them.
-// Staged copies of those generations are removed at activation.
+// Staged copies of those generations are removed at activation. A surplus removal does not affect higher placements.
 func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 	volumeID, files := request.VolumeId, request.Files
 	tombstones := make([]record, len(files))
@@ -20,7 +20,7 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 			return err
 		}
 		if request.Surplus {
-			tombstones[i].size = surplusTombstoneSize
+			tombstones[i].size, tombstones[i].placement = surplusTombstoneSize, request.Placement
 		}
 	}
 	if len(files) == 0 {
@@ -35,8 +35,8 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 	defer p.writeMu.RUnlock()
 	p.mu.Lock()
 	tombstones = slices.DeleteFunc(tombstones, func(r record) bool {
-		entry := p.findEntry(r.fileID)
-		return p.failure == nil && (entry.generation > r.generation || entry.generation == r.generation && entry.kind == kindRemoved)
+		_, isNew := mergeRecord(p.findEntry(r.fileID), r)
+		return p.failure == nil && !isNew
 	})
 	p.mu.Unlock()
 	if len(tombstones) == 0 {

@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestSurplusCopyIsNotListedAsDeleted(t *testing.T) {
 	f := newFixture(t)
 	surplus, deleted := makeFile(1, 1, 100), makeFile(2, 2, 100)
 	f.storeFiles(surplus, deleted)
-	f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID, Files: []*wire.FileEntry{surplus.getEntry()}, Surplus: true}), link.CodeOK)
+	f.expectCode(f.removeSurplusCopy(surplus), link.CodeOK)
 	f.expectCode(f.removeFile(deleted), link.CodeOK)
 	f.runChores()
 	f.restart()
@@ -19,4 +18,37 @@ func TestSurplusCopyIsNotListedAsDeleted(t *testing.T) {
 	listing, err := f.ListFiles(f.volumeID, 0)
 	f.expectCode(err, link.CodeOK)
 	f.expectTrue(len(listing.Files) == 0 && len(listing.RemovedFiles) == 1 && listing.RemovedFiles[0].Generation == 2, "listing is %v", listing)
+}
+
+func TestHigherPlacementRestoresSurplusCopy(t *testing.T) {
+	file := makeFile(1, 1, 100)
+	for name, restore := range map[string]func(*fixture){
+		"append": func(f *fixture) { f.storeFiles(file) },
+		"activation": func(f *fixture) {
+			f.stageFiles(f.placement, file)
+			_, err := f.Activate(f.volumeID, f.placement)
+			f.expectCode(err, link.CodeOK)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.storeFiles(file)
+			f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
+			f.expectCode(f.appendFile(file), link.CodeFenced)
+			f.placement = 2
+			restore(f)
+			f.placement = 1
+			f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
+			f.losePower(1)
+			f.expectFiles(file)
+
+			f.placement = 2
+			f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
+			f.expectCode(f.removeFile(file), link.CodeOK)
+			f.runChores()
+			f.restart()
+			f.placement = 3
+			f.expectCode(f.appendFile(file), link.CodeFenced)
+		})
+	}
 }

@@ -36,7 +36,7 @@ const (
 // classifyHolder is the one function that combines a holder's state in the catalog with its peer's state in the roster.
 func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClass) {
 	if peer.IsOnline() {
-		class |= classOnline | classCounted
+		class |= classOnline
 	}
 	if peer.IsPresumedReachable() {
 		class |= classPresumed
@@ -47,17 +47,23 @@ func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClas
 	if holder.IsWritable() {
 		class |= classWritable
 	}
-	switch {
-	case holder.State != catalog.HolderActive:
-	case peer.State == policy.StateExpired:
-		class |= classExpirable
-	default:
+	if peer.State != policy.StateExpired {
 		class |= classCounted
+	} else if holder.State == catalog.HolderActive {
+		class |= classExpirable
 	}
 	return class
 }
 
 func (c holderClass) includes(required holderClass) bool { return c&required == required }
+
+// classifier returns a holder's class in one view of the roster.
+type classifier func(*catalog.Holder) holderClass
+
+// newClassifier returns the classifier for a caller that has locked the roster.
+func newClassifier(table *roster.Table) classifier {
+	return func(holder *catalog.Holder) holderClass { return classifyHolder(holder, table.Find(holder.PeerID)) }
+}
 
 // getClass classifies a holder by the roster's current row.
 func (l *Leader) getClass(holder *catalog.Holder) holderClass {
@@ -71,7 +77,7 @@ func (m *maintenance) getAssessedClass(holder *catalog.Holder) holderClass {
 }
 
 // countCopies counts the copies of the holders whose class includes required.
-func countCopies(volume *catalog.Volume, getClass func(*catalog.Holder) holderClass, required holderClass) coverage {
+func countCopies(volume *catalog.Volume, getClass classifier, required holderClass) coverage {
 	return computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
 		if !getClass(holder).includes(required) {
 			return ""

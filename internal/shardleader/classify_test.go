@@ -23,7 +23,8 @@ func TestClassifyHolder(t *testing.T) {
 		{"unobserved", "departed", active, roster.Peer{State: policy.StateUnknown}, traits{isExpected: true, isCounted: true, isMember: true}},
 		{"departed", "departed", active, roster.Peer{State: policy.StateDeparted}, traits{isCounted: true, isMember: true}},
 		{"past the timeout", "expired", active, roster.Peer{State: policy.StateExpired}, traits{isExpirable: true}},
-		{"without a slot", "expired", expired, roster.Peer{State: policy.StateDeparted}, traits{}},
+		{"without a slot", "expired", expired, roster.Peer{State: policy.StateExpired}, traits{}},
+		{"departed again without a slot", "departed", expired, roster.Peer{State: policy.StateDeparted}, traits{isCounted: true}},
 		{"back without a slot", "rejoining", expired, online, traits{isReachable: true, isExpected: true, isCounted: true}},
 	} {
 		class := classifyHolder(&test.holder, &test.peer)

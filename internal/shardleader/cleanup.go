@@ -88,9 +88,16 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
 	if plan.hasDecisions() {
+		if work.blockedVersion != 0 && work.blockedVersion != volume.Version {
+			work.cleanup.retryTime = time.Time{}
+		}
 		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
 			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.rejoinHolders(ctx, volume.ID, plan.rejoining))
-		}, nil)
+		}, func(err error) {
+			if work.blockedVersion = 0; errors.Is(err, errHolderNeeded) {
+				work.blockedVersion = volume.Version
+			}
+		})
 	}
 }
 
@@ -155,7 +162,7 @@ func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: dead.IsEmpty()}
+	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: dead.IsEmpty(), Placement: holder.Placement}
 	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), request); err != nil {
 		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w", len(files), volume.ID, holder.PeerID, err)
 	}

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -62,14 +63,20 @@ func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles 
 	return files, seqset.Of(included...), err
 }
 
-// runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped, and a file that cannot be copied
-// does not keep the others from being copied.
+// runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
+// limit, does not keep the others from being copied.
 func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
-		remaining := job.files.Subtract(job.copied).Subtract(skipped).Intersect(l.Shard.GetVolume(job.volumeID).Live)
+		volume := l.Shard.GetVolume(job.volumeID)
+		remaining := job.files.Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
 		if remaining.IsEmpty() {
 			return firstFailure
+		}
+		if job.destination.PeerID != 0 {
+			if remaining = remaining.Subtract(l.listUnwritableFiles(volume, job.destination.Placement, l.getClass)); remaining.IsEmpty() {
+				return cmp.Or(firstFailure, l.newLimitError(volume.ID))
+			}
 		}
 		files, batch, err := l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
 		if err != nil {

@@ -140,31 +140,6 @@ func (l *Leader) updateHolder(ctx context.Context, update *catalogpb.CopyUpdate)
 	return l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}})
 }
 
-// addHolder reserves a slot for a peer and returns its placement number.
-func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder) (uint32, error) {
-	if err := l.freeSlot(ctx, l.Shard.GetVolume(command.VolumeId)); err != nil {
-		return 0, err
-	}
-	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
-	return result.Placement, err
-}
-
-// freeSlot makes sure that a volume has a free slot. Expiry is committed only here, when its slot is needed, so most
-// peers that return after the departure timeout still have their slots and nothing to reconcile.
-func (l *Leader) freeSlot(ctx context.Context, volume *catalog.Volume) error {
-	if volume.CountSlots() < l.Settings.GetCopyLimit() {
-		return nil
-	}
-	timeout := l.Settings.GetDepartureTimeout()
-	for _, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classExpirable) &&
-			l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout)) == nil {
-			return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE)
-		}
-	}
-	return link.Errorf(link.CodeFull, "volume %016x is at the copy limit of %d", volume.ID, l.Settings.GetCopyLimit())
-}
-
 func (l *Leader) readFile(fileID []byte) (file *catalogpb.FileRecord, err error) {
 	err = l.Group.View(func(reader pebble.Reader) (err error) {
 		file, err = catalog.ReadFile(reader, fileID)

@@ -41,6 +41,8 @@ type volumeState struct {
 // volumeWork is the state of a volume that has, or may need, a task.
 type volumeWork struct {
 	cleanup, transfer taskSlot
+	// blockedVersion is the version of the volume for which the last cleanup returned errHolderNeeded, or 0.
+	blockedVersion uint64
 	// orders is keyed by placement number.
 	orders map[uint32]*taskSlot
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.

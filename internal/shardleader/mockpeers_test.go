@@ -21,6 +21,8 @@ const mockBatchTime = 120 * time.Millisecond
 type mockPack struct {
 	files, staged, removed seqset.Set
 	droppedPlacement       uint32
+	// evictedPlacements maps a generation to the highest placement that removed it as a surplus copy.
+	evictedPlacements map[uint64]uint32
 }
 
 // mockPeer is a peer's disk and connection. The fields are guarded by mockNetwork.mutex.
@@ -42,22 +44,9 @@ type mockPeer struct {
 
 func (p *mockPeer) getPack(volumeID uint64) *mockPack {
 	if p.packs[volumeID] == nil {
-		p.packs[volumeID] = &mockPack{}
+		p.packs[volumeID] = &mockPack{evictedPlacements: map[uint64]uint32{}}
 	}
 	return p.packs[volumeID]
-}
-
-func (p *mockPeer) store(volumeID uint64, placement uint32, generation uint64, isStaged bool) bool {
-	pack := p.getPack(volumeID)
-	switch {
-	case !p.isOnline || p.refusesWrites || placement <= pack.droppedPlacement || pack.removed.Contains(generation):
-		return false
-	case isStaged:
-		pack.staged = pack.staged.Union(seqset.Of(generation))
-	default:
-		pack.files = pack.files.Union(seqset.Of(generation))
-	}
-	return true
 }
 
 // mockNetwork stands for the gateways and the peers. It implements Network and roster.Source.
@@ -74,6 +63,31 @@ type mockNetwork struct {
 	copiedBytes, verifiedBytes int64
 	// onDrop is called with the mutex held before a volume is dropped.
 	onDrop func(peer *mockPeer, volumeID uint64)
+	// onCopy is called with the mutex held after a disk has gained a copy.
+	onCopy func(peer *mockPeer, file *simulatedFile)
+}
+
+// appendFile reports whether a peer accepted a write. The mutex must be held.
+func (n *mockNetwork) appendFile(peerID, volumeID uint64, placement uint32, generation uint64, isStaged bool) bool {
+	peer := n.peers[peerID-1]
+	switch pack := peer.getPack(volumeID); {
+	case !peer.isOnline || peer.refusesWrites || placement <= max(pack.droppedPlacement, pack.evictedPlacements[generation]) || pack.removed.Contains(generation):
+		return false
+	case isStaged:
+		pack.staged = pack.staged.Union(seqset.Of(generation))
+	default:
+		n.addCopies(peer, volumeID, seqset.Of(generation))
+	}
+	return true
+}
+
+func (n *mockNetwork) addCopies(peer *mockPeer, volumeID uint64, generations seqset.Set) {
+	pack := peer.getPack(volumeID)
+	added := generations.Subtract(pack.files)
+	pack.files = pack.files.Union(added)
+	for generation := range added.All() {
+		n.onCopy(peer, &simulatedFile{volumeID: volumeID, generation: generation})
+	}
 }
 
 func (n *mockNetwork) withLock(visit func()) {
@@ -203,7 +217,11 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		pack := peer.getPack(request.VolumeId)
 		for _, file := range request.Files {
-			pack.removed = pack.removed.Union(seqset.Of(file.Generation))
+			if request.Surplus {
+				pack.files, pack.evictedPlacements[file.Generation] = pack.files.Subtract(seqset.Of(file.Generation)), request.Placement
+			} else {
+				pack.removed = pack.removed.Union(seqset.Of(file.Generation))
+			}
 		}
 		pack.files, pack.staged = pack.files.Subtract(pack.removed), pack.staged.Subtract(pack.removed)
 		return &wire.Empty{}, nil
@@ -213,7 +231,8 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		if request.Placement <= pack.droppedPlacement {
 			return nil, link.Errorf(link.CodeFenced, "placement %d was dropped", request.Placement)
 		}
-		pack.files, pack.staged = pack.files.Union(pack.staged), ""
+		n.addCopies(peer, request.VolumeId, pack.staged)
+		pack.staged = ""
 		return &wire.VolumeInventory{Generations: []byte(pack.files)}, nil
 	})
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
@@ -224,7 +243,8 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		if n.onDrop != nil {
 			n.onDrop(peer, request.VolumeId)
 		}
-		peer.packs[request.VolumeId] = &mockPack{droppedPlacement: request.Placement}
+		pack := peer.getPack(request.VolumeId)
+		pack.files, pack.staged, pack.droppedPlacement = "", "", request.Placement
 		return &wire.Empty{}, nil
 	})
 	return mux
@@ -272,7 +292,7 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 		switch destinationID := request.DestinationPeerId; {
 		case isRead && destinationID == 0:
 			n.verifiedBytes += file.SealedSize
-		case isRead && n.peers[destinationID-1].store(request.VolumeId, request.Placement, file.Generation, request.Staged):
+		case isRead && n.appendFile(destinationID, request.VolumeId, request.Placement, file.Generation, request.Staged):
 			n.copiedBytes += file.SealedSize
 		default:
 			response.Failure = "a source or the destination failed"

@@ -16,6 +16,9 @@ import (
 // maxRejoinSteps bounds one attempt to reconcile a holder of a volume that keeps changing.
 const maxRejoinSteps = 8
 
+// errHolderNeeded means that a rejoining holder must stay until the volume or one of its peers changes.
+var errHolderNeeded = fmt.Errorf("the other holders of some files are offline or span fewer than %d churn groups", wire.AcknowledgementGroups)
+
 // rejoinHolders reconciles a volume's returning holders. They share one verification of the other holders' copies.
 func (l *Leader) rejoinHolders(ctx context.Context, volumeID uint64, placements []uint32) (err error) {
 	var verified seqset.Set
@@ -30,16 +33,23 @@ func (l *Leader) rejoinHolders(ctx context.Context, volumeID uint64, placements 
 // a long verification do not waste it. verified is the files that were read back from the other holders.
 func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement uint32, verified *seqset.Set) error {
 	for range maxRejoinSteps {
-		err := l.freeSlot(ctx, l.Shard.GetVolume(volumeID))
-		hasSlot, volume := err == nil, l.Shard.GetVolume(volumeID)
-		if !hasSlot && link.GetCode(err) != link.CodeFull {
-			return err
-		}
+		volume := l.Shard.GetVolume(volumeID)
 		holder := volume.FindPlacement(placement)
 		if holder == nil || holder.Dropping || holder.State != catalog.HolderExpired {
 			return nil
 		}
-		droppable, isWholeHolder := l.listDroppable(volume, holder)
+		err := l.freeSlots(ctx, volumeID, 1)
+		hasSlot := err == nil
+		if !hasSlot && link.GetCode(err) != link.CodeFull {
+			return err
+		}
+		volume = l.Shard.GetVolume(volumeID)
+		if holder = volume.FindPlacement(placement); holder == nil {
+			return nil
+		}
+		var droppable seqset.Set
+		var isWholeHolder bool
+		l.Roster.Read(func(table *roster.Table) { droppable, isWholeHolder = l.listDroppable(table, volume, holder) })
 		switch unverified := droppable.Subtract(*verified); {
 		case hasSlot && !holder.Unremoved.IsEmpty():
 			err = l.removeFiles(ctx, volume, holder)
@@ -54,8 +64,7 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		case !droppable.IsEmpty():
 			err = l.updateHolder(ctx, &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: holder.PeerID, Placement: placement, Evicted: []byte(droppable)})
 		default:
-			return fmt.Errorf("the other holders of some files of volume %016x are offline or span fewer than %d churn groups",
-				volumeID, wire.AcknowledgementGroups)
+			return fmt.Errorf("placement %d of volume %016x is kept: %w", placement, volumeID, errHolderNeeded)
 		}
 		if err != nil && link.GetCode(err) != link.CodeConflict {
 			return err
@@ -66,33 +75,41 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 
 // listDroppable returns the copies that a holder without a slot may lose once they are verified elsewhere: all of them
 // if no file needs the holder, and otherwise those that are over the limit and do not need it.
-func (l *Leader) listDroppable(volume *catalog.Volume, holder *catalog.Holder) (files seqset.Set, isWholeHolder bool) {
-	copies, online := volume.ListCopies(holder), l.listOnlineCopies(volume)
+func (l *Leader) listDroppable(table *roster.Table, volume *catalog.Volume, holder *catalog.Holder) (files seqset.Set, isWholeHolder bool) {
+	getClass := newClassifier(table)
+	copies, online := volume.ListCopies(holder), listOnlineCopies(volume, getClass)
 	safe := copies.Intersect(online)
-	if safe.Intersect(l.listSpreadFiles(volume, (*catalog.Holder).IsWritable)) == copies && holder.Corrupt.Subtract(online).IsEmpty() {
+	if safe.Intersect(listSpreadFiles(table, volume, (*catalog.Holder).IsWritable)) == copies && holder.Corrupt.Subtract(online).IsEmpty() {
 		return copies.Union(holder.Corrupt), true
 	}
-	counted := countCopies(volume, l.getClass, classCounted)
+	counted := countCopies(volume, getClass, classCounted)
 	// Rejoining holders are reconciled one at a time, so two cannot each rely on the other's group.
-	spread := l.listSpreadFiles(volume, func(other *catalog.Holder) bool { return other.Placement != holder.Placement })
+	spread := listSpreadFiles(table, volume, func(other *catalog.Holder) bool { return other.Placement != holder.Placement })
 	return safe.Intersect(spread).Intersect(counted.listAtLeast(l.Settings.GetCopyLimit() + 1)), false
 }
 
+// isKeptCopy reports whether a rejoining holder has a live file, and is not about to lose it.
+func (l *Leader) isKeptCopy(table *roster.Table, volume *catalog.Volume, holder *catalog.Holder, generation uint64) bool {
+	if holder.State != catalog.HolderExpired || !volume.CanConfirm(holder, generation) {
+		return false
+	}
+	droppable, _ := l.listDroppable(table, volume, holder)
+	return !droppable.Contains(generation)
+}
+
 // listOnlineCopies returns the files that an online, active holder has.
-func (l *Leader) listOnlineCopies(volume *catalog.Volume) seqset.Set {
-	return countCopies(volume, l.getClass, classReliable).listAtLeast(1)
+func listOnlineCopies(volume *catalog.Volume, getClass classifier) seqset.Set {
+	return countCopies(volume, getClass, classReliable).listAtLeast(1)
 }
 
 // listSpreadFiles returns the files that the selected holders have in three churn groups, among the counted copies.
-func (l *Leader) listSpreadFiles(volume *catalog.Volume, isSelected func(*catalog.Holder) bool) seqset.Set {
+func listSpreadFiles(table *roster.Table, volume *catalog.Volume, isSelected func(*catalog.Holder) bool) seqset.Set {
 	copiesByGroup := groupCopies{}
-	l.Roster.Read(func(table *roster.Table) {
-		for _, holder := range volume.Holders {
-			if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && classifyHolder(&holder, peer).includes(classCounted|classTrusted) {
-				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
-			}
+	for _, holder := range volume.Holders {
+		if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && classifyHolder(&holder, peer).includes(classCounted|classTrusted) {
+			copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
 		}
-	})
+	}
 	return copiesByGroup.listSpread(volume.Live)
 }
 
@@ -107,7 +124,7 @@ func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, ex
 			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
 		}
 	}
-	if !files.Subtract(l.listOnlineCopies(volume)).IsEmpty() || len(job.sourcePeerIDs) == 0 {
+	if !files.Subtract(listOnlineCopies(volume, l.getClass)).IsEmpty() || len(job.sourcePeerIDs) == 0 {
 		return fmt.Errorf("peer %016x has the only reachable copy of a file of volume %016x", excluded.PeerID, volume.ID)
 	}
 	err := l.runCopyJob(ctx, job)

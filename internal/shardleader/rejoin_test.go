@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -69,8 +68,11 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 
 		// The file is at the limit with the returning copy, so uploading it again must not write to the holder that lacks it.
 		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: needy.id, SealedSize: smallFileSize})
-		if link.GetCode(err) != link.CodeUnavailable {
-			s.t.Fatalf("a repeated upload got targets %v and error %v; expected a refusal", answer.GetTargets(), err)
+		s.require(err)
+		if len(answer.Targets) != 3 || slices.ContainsFunc(answer.Targets, func(target *wire.UploadTarget) bool {
+			return !target.HasCopy || target.PeerId == returning && !target.VerifyOnly
+		}) {
+			s.t.Fatalf("a repeated upload got targets %v; expected the three copies, and no write to peer %d", answer.Targets, returning)
 		}
 	})
 }

@@ -136,7 +136,8 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 			continue
 		}
 		result.PartialHolders = append(result.PartialHolders, peer.Index)
-		if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[peer.ID]) {
+		if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[peer.ID]) ||
+			m.listUnwritableFiles(volume, holder.Placement, m.getAssessedClass).Contains(weakest) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
@@ -180,7 +181,7 @@ func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
 	if isStaged {
 		command := &catalogpb.AddHolder{VolumeId: job.volumeID, PeerId: job.destination.PeerID, Staged: true}
-		if job.destination.Placement, err = l.addHolder(ctx, command); err != nil {
+		if job.destination.Placement, err = l.addHolder(ctx, command, job.files); err != nil {
 			return err
 		}
 	}
@@ -205,6 +206,10 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
 	defer cancel()
 	volume := l.Shard.GetVolume(job.volumeID)
+	// A holder may have rejoined during the transfer, and a peer activates all staged files or none.
+	if !job.copied.Intersect(l.listUnwritableFiles(volume, job.destination.Placement, l.getClass)).IsEmpty() {
+		return l.newLimitError(volume.ID)
+	}
 	if err := l.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
 		return err
 	}

@@ -110,6 +110,7 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 		s.mockNetwork = &mockNetwork{changedPeers: changeset.New[uint64, struct{}](), reportCopies: func(reports []*wire.CopyReport) {
 			_, _ = s.leader.Load().ReportCopies(t.Context(), &wire.ReportCopiesRequest{Reports: reports})
 		}}
+		s.forbidWritesOverLimit()
 		for index := range cluster.peerCount {
 			group := index % cluster.groupCount
 			s.peers = append(s.peers, &mockPeer{
@@ -175,7 +176,9 @@ func (s *simulation) storeFile(fileID []byte, size int64, writeCount int) (*simu
 	file := &simulatedFile{id: fileID, volumeID: response.VolumeId, generation: response.Generation}
 	s.withLock(func() {
 		for _, target := range response.Targets {
-			if len(file.placements) < writeCount && s.peers[target.PeerId-1].store(file.volumeID, target.Placement, file.generation, false) {
+			peer := s.peers[target.PeerId-1]
+			if len(file.placements) < writeCount && (target.HasCopy && peer.isOnline && peer.hasFile(file) ||
+				!target.VerifyOnly && s.appendFile(peer.id, file.volumeID, target.Placement, file.generation, false)) {
 				file.placements = append(file.placements, target.Placement)
 			}
 		}

@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -78,7 +77,9 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*c
 		return preparedWrite{}, err
 	}
 	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id}
-	if l.Shard.GetVolume(volume.id) == nil {
+	if l.hasRejoiningCopy(file) {
+		command.VolumeId = file.VolumeId
+	} else if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = volume.peerIDs
 	}
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
@@ -101,8 +102,6 @@ type uploadPlan struct {
 	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
 	// fewer when deleted content returns to it.
 	vacancyCount int
-	// spareCopyCount is the number of further copies that the limit allows; see countSpareCopies.
-	spareCopyCount int
 }
 
 func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
@@ -124,30 +123,34 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 // to the target count.
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
-	plan := &uploadPlan{required: groupSpread, spareCopyCount: l.countSpareCopies(table, file, failedPeerIDs)}
-	candidates := slices.DeleteFunc(slices.Clone(l.Shard.GetVolume(file.VolumeId).Holders), func(holder catalog.Holder) bool {
-		return !classifyHolder(&holder, table.Find(holder.PeerID)).includes(classMember)
-	})
+	volume, getClass, plan := l.Shard.GetVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
+	for index := range volume.Holders {
+		if holder := &volume.Holders[index]; getClass(holder).includes(classMember) || l.isKeptCopy(table, volume, holder, file.Generation) {
+			candidates = append(candidates, holder)
+		}
+	}
 	if !isKnown {
 		plan.required = getRequiredSpread(table)
 		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
-	candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
-		return !classifyHolder(&holder, table.Find(holder.PeerID)).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
+	candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
+		return !getClass(holder).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
 	})
 	choose := func(isChosen func(hasCopy bool, factors policy.Factors) bool) {
-		candidates = slices.DeleteFunc(candidates, func(holder catalog.Holder) bool {
+		candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
 			hasCopy := isKnown && holder.HasFile(file.Generation)
 			factors := table.Population.GetFactors(table.Find(holder.PeerID).Index)
-			if (!hasCopy && plan.spareCopyCount <= 0) || !isChosen(hasCopy, factors) {
+			if !isChosen(hasCopy, factors) {
 				return false
 			}
-			if !hasCopy {
-				plan.spareCopyCount--
+			isWritable := holder.IsWritable() && !l.listUnwritableFiles(volume, holder.Placement, getClass).Contains(file.Generation)
+			if !hasCopy && !isWritable {
+				return false
 			}
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
-				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy,
+				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: !isWritable,
 				Group: factors.Group, Zone: factors.Zone, Network: factors.Network,
 			})
 			return true
@@ -157,26 +160,6 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
 	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(l.Settings.Target) })
 	return plan
-}
-
-// countSpareCopies returns how many copies an upload may write. The volume's slots enforce the limit, unless a rejoining
-// holder has the file: its copy counts, but takes no slot.
-func (l *Leader) countSpareCopies(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) int {
-	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
-		return math.MaxInt
-	}
-	count, hasRejoiningCopy := l.Settings.GetCopyLimit(), false
-	for _, holder := range l.Shard.GetVolume(file.VolumeId).Holders {
-		mayHaveCopy := holder.HasFile(file.Generation) || slices.Contains(failedPeerIDs, holder.PeerID)
-		if mayHaveCopy && classifyHolder(&holder, table.Find(holder.PeerID)).includes(classCounted) {
-			count--
-			hasRejoiningCopy = hasRejoiningCopy || holder.State == catalog.HolderExpired
-		}
-	}
-	if !hasRejoiningCopy {
-		return math.MaxInt
-	}
-	return count
 }
 
 // growVolume adds holders to a file's volume until its online holders have the required spread or no slot is left.
@@ -196,10 +179,8 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 			peerIDs = l.selectNewHolders(table, file, plan, failedPeerIDs)
 		})
 		reason := "no other suitable peer is online"
-		if plan.spareCopyCount <= 0 {
-			reason = "the file is at the copy limit until a returning holder is reconciled"
-		} else if len(peerIDs) > 0 {
-			_, err := l.addHolder(ctx, &catalogpb.AddHolder{VolumeId: file.VolumeId, PeerId: peerIDs[0]})
+		if len(peerIDs) > 0 {
+			_, err := l.addHolder(ctx, &catalogpb.AddHolder{VolumeId: file.VolumeId, PeerId: peerIDs[0]}, seqset.Of(file.Generation))
 			if err == nil {
 				continue
 			}
@@ -256,10 +237,10 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		for _, holder := range volume.Holders {
 			peer := table.Find(holder.PeerID)
 			switch class := classifyHolder(&holder, peer); {
-			case !class.includes(classWritable) || peer.Index < 0:
+			case !volume.CanConfirm(&holder, request.Generation) || peer.Index < 0:
 			case slices.Contains(request.Placements, holder.Placement):
 				factors = append(factors, table.Population.GetFactors(peer.Index))
-			case class.includes(classOnline):
+			case class.includes(classWritable | classOnline):
 				onlinePlacements = append(onlinePlacements, holder.Placement)
 			case class.includes(classMember):
 				offlinePlacements = append(offlinePlacements, holder.Placement)

@@ -835,7 +835,9 @@ type RemoveRequest struct {
 	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Files    []*FileEntry           `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// True when the files still exist and only these copies are over the limit. They are not listed as removed files.
-	Surplus       bool `protobuf:"varint,3,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Surplus bool `protobuf:"varint,3,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// With surplus, the placement that loses the copies. A higher placement keeps its copies, and may write them again.
+	Placement     uint32 `protobuf:"varint,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *RemoveRequest) GetSurplus() bool {
 		return x.Surplus
 	}
 	return false
+}
+
+func (x *RemoveRequest) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
 }
 
 // PlacementRequest names one placement of a volume on a peer: to activate, to discard while staged, or to drop.
@@ -1541,11 +1550,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"v\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\x94\x01\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
-	"\asurplus\x18\x03 \x01(\bR\asurplus\"M\n" +
+	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
+	"\tplacement\x18\x04 \x01(\rR\tplacement\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\"(\n" +

@@ -588,7 +588,9 @@ type UploadTarget struct {
 	Zone      int32                  `protobuf:"varint,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Network   int32                  `protobuf:"varint,5,opt,name=network,proto3" json:"network,omitempty"`
 	// True when the holder is on record as having the file: verify its copy, and write only if that fails.
-	HasCopy       bool `protobuf:"varint,6,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	HasCopy bool `protobuf:"varint,6,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	// True when the copy limit forbids a write: a copy that fails verification is only reported.
+	VerifyOnly    bool `protobuf:"varint,7,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +663,13 @@ func (x *UploadTarget) GetNetwork() int32 {
 func (x *UploadTarget) GetHasCopy() bool {
 	if x != nil {
 		return x.HasCopy
+	}
+	return false
+}
+
+func (x *UploadTarget) GetVerifyOnly() bool {
+	if x != nil {
+		return x.VerifyOnly
 	}
 	return false
 }
@@ -1658,14 +1667,16 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\atargets\x18\x04 \x03(\v2\x1b.holdfast.wire.UploadTargetR\atargets\x12\x1d\n" +
 	"\n" +
 	"zone_count\x18\x05 \x01(\rR\tzoneCount\x12#\n" +
-	"\rnetwork_count\x18\x06 \x01(\rR\fnetworkCount\"\xa4\x01\n" +
+	"\rnetwork_count\x18\x06 \x01(\rR\fnetworkCount\"\xc5\x01\n" +
 	"\fUploadTarget\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\x05R\x04zone\x12\x18\n" +
 	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
-	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\"\xbf\x01\n" +
+	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
+	"\vverify_only\x18\a \x01(\bR\n" +
+	"verifyOnly\"\xbf\x01\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +

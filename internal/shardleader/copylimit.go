@@ -1,0 +1,107 @@
+package shardleader
+
+import (
+	"context"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+// newPlacement stands for a holder that has not been added yet.
+const newPlacement = 0
+
+// isRejoining reports whether a holder's copies count toward the limit although it has no slot.
+func isRejoining(holder *catalog.Holder, getClass classifier) bool {
+	return holder.State == catalog.HolderExpired && getClass(holder).includes(classCounted)
+}
+
+func countRejoining(volume *catalog.Volume, getClass classifier) (count int) {
+	for index := range volume.Holders {
+		if isRejoining(&volume.Holders[index], getClass) {
+			count++
+		}
+	}
+	return count
+}
+
+// listUnwritableFiles returns the live and pending files that the copy limit forbids writing to a placement with a slot.
+// Every write consults it.
+//
+// The slots alone enforce the limit unless a holder is rejoining. Then the copies on record do not suffice to decide,
+// because a write from an earlier request or leader may be in flight. So each earlier slot counts as a copy, whether or
+// not it has the file, beside the copies of the later slots and the rejoining holders. The count that permitted a write
+// to the last slot that was written thus includes every other write.
+func (l *Leader) listUnwritableFiles(volume *catalog.Volume, placement uint32, getClass classifier) seqset.Set {
+	limit := l.Settings.GetCopyLimit()
+	if countRejoining(volume, getClass) == 0 {
+		return ""
+	}
+	others, isEarlier := coverage{live: volume.Live.Union(volume.Pending)}, true
+	for index := range volume.Holders {
+		switch holder := &volume.Holders[index]; {
+		case holder.Placement == placement:
+			isEarlier = false
+		case holder.State != catalog.HolderExpired && isEarlier:
+			others.add(others.live)
+		case holder.State != catalog.HolderExpired || isRejoining(holder, getClass):
+			others.add(volume.ListPossibleCopies(holder))
+		}
+	}
+	return others.listAtLeast(limit)
+}
+
+func (l *Leader) newLimitError(volumeID uint64) error {
+	return link.Errorf(link.CodeFull, "volume %016x is at the copy limit of %d", volumeID, l.Settings.GetCopyLimit())
+}
+
+// addHolder reserves a slot for a peer and returns its placement number. It fails with link.CodeFull if there is no
+// slot, or none of files could be written to it.
+func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder, files seqset.Set) (uint32, error) {
+	if err := l.freeSlots(ctx, command.VolumeId, 1+countRejoining(l.Shard.GetVolume(command.VolumeId), l.getClass)); err != nil {
+		return 0, err
+	}
+	unwritable := l.listUnwritableFiles(l.Shard.GetVolume(command.VolumeId), newPlacement, l.getClass)
+	if files.Subtract(unwritable).IsEmpty() {
+		return 0, l.newLimitError(command.VolumeId)
+	}
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
+	return result.Placement, err
+}
+
+// freeSlots expires holders until a volume has slotCount free slots, and fails with link.CodeFull if it has none.
+// Expiry is committed only here, when its slot is needed, so most peers that return after the departure timeout still
+// have their slots and nothing to reconcile.
+func (l *Leader) freeSlots(ctx context.Context, volumeID uint64, slotCount int) error {
+	timeout := l.Settings.GetDepartureTimeout()
+	for {
+		volume := l.Shard.GetVolume(volumeID)
+		freeCount := l.Settings.GetCopyLimit() - volume.CountSlots()
+		if freeCount >= slotCount {
+			return nil
+		}
+		index := slices.IndexFunc(volume.Holders, func(holder catalog.Holder) bool {
+			return l.getClass(&holder).includes(classExpirable) &&
+				l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout)) == nil
+		})
+		switch {
+		case index < 0 && freeCount > 0:
+			return nil
+		case index < 0:
+			return l.newLimitError(volumeID)
+		}
+		if err := l.changeHolder(ctx, volume, volume.Holders[index].Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); err != nil {
+			return err
+		}
+	}
+}
+
+// hasRejoiningCopy reports whether a rejoining holder has yet to remove a deleted file. The content then stays in its
+// volume, where that copy is counted. The state machine does the same for holders with a slot.
+func (l *Leader) hasRejoiningCopy(file *catalogpb.FileRecord) bool {
+	return file.State == catalogpb.FileRecord_STATE_DELETED && slices.ContainsFunc(l.Shard.GetVolume(file.VolumeId).Holders, func(holder catalog.Holder) bool {
+		return holder.Unremoved.Contains(file.Generation) && isRejoining(&holder, l.getClass)
+	})
+}

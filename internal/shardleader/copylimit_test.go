@@ -1,0 +1,220 @@
+package shardleader
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+)
+
+// returnLatency bounds the time from a peer's return until the end of the writes that were decided before it.
+const returnLatency = 2 * mockBatchTime
+
+// forbidWritesOverLimit fails the test when a write leaves more copies than the limit on online and recently departed
+// peers. It uses only the disks and the peers' presence, so rejoining holders are not exempt.
+func (s *simulation) forbidWritesOverLimit() {
+	s.onCopy = func(destination *mockPeer, file *simulatedFile) {
+		var counted []uint64
+		for _, peer := range s.peers {
+			age := time.Since(peer.lastSeen)
+			if peer.hasFile(file) && (peer.isOnline && (!peer.hasExpired || age > returnLatency) || !peer.isOnline && age < 3*policyDay) {
+				counted = append(counted, peer.id)
+			}
+		}
+		if len(counted) > s.settings.GetCopyLimit() {
+			s.t.Errorf("a write to peer %d left generation %d of volume %x on %v; the limit is %d",
+				destination.id, file.generation, file.volumeID, counted, s.settings.GetCopyLimit())
+		}
+	}
+}
+
+// loseFile removes one file from the peers' disks. With isNoticed they report it, as after a scrub.
+func (s *simulation) loseFile(isNoticed bool, file *simulatedFile, peerIDs ...uint64) {
+	s.editPeers(func(peer *mockPeer) {
+		pack := peer.getPack(file.volumeID)
+		pack.files = pack.files.Subtract(seqset.Of(file.generation))
+		if isNoticed {
+			peer.inventoryVersion++
+		}
+	}, peerIDs...)
+}
+
+func (s *simulation) setRefusesWrites(refusesWrites bool, peerIDs ...uint64) {
+	s.editPeers(func(peer *mockPeer) { peer.refusesWrites = refusesWrites }, peerIDs...)
+}
+
+// rejoinedFile is a file of a volume whose three slots are taken, and that a rejoining holder keeps.
+type rejoinedFile struct {
+	*simulatedFile
+	rejoining uint64
+	// The active holders that have the file, and those that lack it.
+	complete, lacking []uint64
+}
+
+// runWithRejoinedFile runs a test at a copy limit of 3. The lacking holders refuse writes when it starts.
+func runWithRejoinedFile(t *testing.T, lackingCount int, run func(*simulation, rejoinedFile)) {
+	t.Helper()
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		files := s.uploadFiles(3, smallFileSize)
+		file := rejoinedFile{simulatedFile: files[0], rejoining: s.listReadableCopies(files[0])[0]}
+		s.setOnline(false, s.listGroup(int(file.rejoining-1)%12)...)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, files...)
+		active := s.listReadableCopies(files[0])
+		file.lacking, file.complete = active[:lackingCount], active[lackingCount:]
+		s.setRefusesWrites(true, file.lacking...)
+		s.loseFile(true, files[0], file.lacking...)
+		time.Sleep(policyHour)
+		s.setOnline(true, file.rejoining)
+		time.Sleep(policyHour)
+		s.requireReadable(4-lackingCount, files[0])
+		run(s, file)
+	})
+}
+
+func (s *simulation) requireDiskCopies(file *simulatedFile, expected ...uint64) {
+	s.t.Helper()
+	if actual := s.listDiskCopies(file); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+		s.t.Fatalf("generation %d is on %v; expected %v", file.generation, actual, expected)
+	}
+}
+
+func TestRepairCountsRejoiningCopy(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking...)
+		s.setOnline(false, file.complete[0])
+		time.Sleep(2 * policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.complete[0], file.complete[1])
+		time.Sleep(3 * policyDay)
+		s.requireReadable(3, file.simulatedFile)
+	})
+}
+
+func TestRepairCountsRejoiningCopyUntilItExpiresAgain(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking...)
+		s.setOnline(false, file.rejoining)
+		time.Sleep(2 * policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.complete[0], file.complete[1])
+		time.Sleep(3 * policyDay)
+		s.requireReadable(3, file.simulatedFile)
+	})
+}
+
+func TestOnlyCopyOnRejoiningHolderIsRepairedUpToLimit(t *testing.T) {
+	runWithRejoinedFile(t, 3, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking...)
+		time.Sleep(3 * policyDay)
+		s.requireReadable(3, file.simulatedFile)
+	})
+}
+
+func TestRejoiningCopyConfirmsRepeatedUpload(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking...)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.complete[0], file.complete[1])
+	})
+}
+
+func TestUncommittedWritesCountAcrossLeaders(t *testing.T) {
+	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
+		s.editPeers(func(peer *mockPeer) { peer.blocksCopies = true }, file.rejoining, file.complete[0])
+		time.Sleep(policyHour)
+		s.setRefusesWrites(false, file.lacking...)
+		_, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		copies := s.listDiskCopies(file.simulatedFile)
+		s.setOnline(false, file.lacking[slices.IndexFunc(file.lacking, func(peerID uint64) bool { return slices.Contains(copies, peerID) })])
+		s.stopLeader()
+		s.startLeader()
+		time.Sleep(policyHour)
+		if _, err = s.storeFile(file.id, smallFileSize, 3); link.GetCode(err) != link.CodeUnavailable {
+			s.t.Fatalf("the second upload returned %v; expected a refusal, because the first one's copy is on a departed peer", err)
+		}
+		s.requireDiskCopies(file.simulatedFile, copies...)
+	})
+}
+
+func TestDeletedContentCountsItsRejoiningCopy(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking...)
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, file.rejoining)
+		s.require(s.deleteFile(file.simulatedFile))
+		time.Sleep(policyHour)
+		if _, err := s.storeFile(file.id, smallFileSize, 3); link.GetCode(err) != link.CodeUnavailable {
+			s.t.Fatalf("the upload returned %v; expected a refusal, because peer %d still has a copy", err, file.rejoining)
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, file.rejoining)
+		time.Sleep(policyDay)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+	})
+}
+
+func TestRejoiningHolderIsDroppedSoonAfterItsLastNeededFile(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		time.Sleep(policyDay)
+		s.require(s.deleteFile(file.simulatedFile))
+		time.Sleep(time.Second)
+		if holder := s.group.shard.GetVolume(file.volumeID).FindPeer(file.rejoining); holder != nil {
+			s.t.Fatalf("the rejoining holder is still on record: %+v", holder)
+		}
+	})
+}
+
+// Long absences and losses of single files keep the volume full, with rejoining holders that cannot be dropped.
+func TestRandomRejoinsCauseNoWriteOverLimit(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runSimulation(t, layout{9, 3 + int(seed%3), 3, uint32(seed % 2)}, func(s *simulation) { runRandomRejoins(s, rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func runRandomRejoins(s *simulation, random *rand.Rand) {
+	files := s.uploadFiles(8, smallFileSize)
+	returnTimes := make([]time.Time, len(s.peers))
+	for range 500 {
+		file := files[random.IntN(len(files))]
+		copies := s.listReadableCopies(file)
+		switch choice := random.IntN(100); {
+		case choice < 25 && len(copies) > 1:
+			s.loseFile(random.IntN(2) == 0, file, copies[random.IntN(len(copies))])
+		case choice < 70:
+			if repeated, err := s.storeFile(file.id, smallFileSize, 4); err == nil && s.commitFile(repeated) == nil {
+				if copies = s.listDiskCopies(file); s.countGroups(copies) < 3 {
+					s.t.Fatalf("generation %d was acknowledged with copies on %v", file.generation, copies)
+				}
+			}
+		case choice < 77 && len(copies) > 0:
+			peerID := copies[random.IntN(len(copies))]
+			s.setOnline(false, peerID)
+			returnTimes[peerID-1] = time.Now().Add([]time.Duration{10 * policyHour, 4 * policyDay}[random.IntN(2)])
+		case choice >= 97:
+			s.stopLeader()
+			s.startLeader()
+		}
+		time.Sleep(time.Duration(random.Int64N(int64(3 * policyHour))))
+		for index, returnTime := range returnTimes {
+			if time.Now().After(returnTime) {
+				s.setOnline(true, uint64(index+1))
+			}
+		}
+		time.Sleep(returnLatency)
+	}
+	s.setOnline(true, s.listPeers(func(*mockPeer) bool { return true })...)
+	s.stopLeader()
+	s.startLeader()
+	time.Sleep(4 * policyDay)
+	s.requireReadable(3, files...)
+	s.requireAccurateCatalog(files...)
+}
