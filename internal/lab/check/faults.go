@@ -27,7 +27,6 @@ const (
 // injection is one planned fault.
 type injection struct {
 	Fault
-	scenario        string
 	delay, duration time.Duration
 	random          *rand.Rand
 }
@@ -81,8 +80,8 @@ func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 
 func (t *testbed) injectFault(planned injection, snapshots map[string]string) (heals []heal, err error) {
 	if faultEffects[planned.Kind]&cutsLinks != 0 {
-		added := &partition{fault: planned.Fault, blocksOutgoing: true, blocksIncoming: true}
-		if planned.Kind == faultOneWay {
+		added := &partition{fault: planned.Fault, blocksOutgoing: true, blocksIncoming: true, passesNewConnections: planned.Kind == faultLinkStall}
+		if planned.Kind == faultOneWay || planned.Kind == faultLinkStall && planned.random.IntN(2) == 0 {
 			added.blocksOutgoing = planned.random.IntN(2) == 0
 			added.blocksIncoming = !added.blocksOutgoing
 		}

@@ -26,9 +26,9 @@ const (
 type partition struct {
 	fault                          Fault
 	blocksOutgoing, blocksIncoming bool
-	// While isHealed, only connections from before start remain blocked.
-	start    Time
-	isHealed bool
+	// With passesNewConnections, only connections from before start remain blocked.
+	start                Time
+	passesNewConnections bool
 }
 
 func (p *partition) blocks(sender, receiver string) bool {
@@ -72,7 +72,7 @@ func (n *network) close() {
 func (n *network) addPartition(added *partition, retransmissionDelay time.Duration) func() {
 	n.editPartitions(func() { added.start, n.partitions = getTime(), append(n.partitions, added) })
 	return func() {
-		n.editPartitions(func() { added.isHealed = true })
+		n.editPartitions(func() { added.passesNewConnections = true })
 		syncutil.Sleep(n.ctx, retransmissionDelay)
 		n.editPartitions(func() { n.partitions = slices.DeleteFunc(n.partitions, func(p *partition) bool { return p == added }) })
 	}
@@ -92,8 +92,10 @@ func (n *network) waitForRoute(sender, receiver func() string, connectTime Time)
 	for n.partitionCount.Load() > 0 && n.ctx.Err() == nil {
 		from, to := sender(), receiver()
 		n.mutex.Lock()
-		index := slices.IndexFunc(n.partitions, func(p *partition) bool { return p.blocks(from, to) && (!p.isHealed || connectTime < p.start) })
-		isRetransmitted = isRetransmitted || index >= 0 && n.partitions[index].isHealed
+		index := slices.IndexFunc(n.partitions, func(p *partition) bool {
+			return p.blocks(from, to) && (!p.passesNewConnections || connectTime < p.start)
+		})
+		isRetransmitted = isRetransmitted || index >= 0 && n.partitions[index].passesNewConnections
 		changed := n.changed
 		n.mutex.Unlock()
 		if index < 0 {

@@ -15,14 +15,14 @@ const moduleDirectory = "../../.."
 
 var runsPlantedBugs = flag.Bool("planted-bugs", false, "build holdfast with one bug per rule and require the checker to report it")
 
-// TestShortRun must pass on a loaded machine, so it has a long recovery time. Its seed selects a configuration with expiry.
+// TestShortRun must pass on a loaded machine, so it has a long recovery time. Peers expire in its configuration.
 func TestShortRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for about 25 s")
 	}
 	options := NewDefaultOptions()
 	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 5, 10*time.Second, 300, 40
-	options.RecoveryTime, options.ConvergenceTimeout = 30*time.Second, 3*time.Minute
+	options.ConfigurationIndex, options.RecoveryTime, options.ConvergenceTimeout = 0, 30*time.Second, 3*time.Minute
 	report := runBuild(t, options)
 	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
 		if report.Checks[rule] == 0 {
@@ -58,65 +58,65 @@ func formatReport(t *testing.T, report *Report) string {
 }
 
 var plantedBugs = []struct {
-	name, rule string
-	// seed selects the configuration.
-	seed     uint64
-	scenario string
-	edits    []SourceEdit
+	name, rule         string
+	seed               uint64
+	configurationIndex int
+	scenario           string
+	edits              []SourceEdit
 }{
-	{"TwoGroupsSuffice", RuleAcknowledgement, 1, "kill:all-but-two-groups", []SourceEdit{
+	{"TwoGroupsSuffice", RuleAcknowledgement, 1, 1, "kill:all-but-two-groups", []SourceEdit{
 		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
 	}},
-	{"PeerDoesNotSync", RuleAcknowledgement, 5, "power-loss:all-peers", []SourceEdit{
+	{"PeerDoesNotSync", RuleAcknowledgement, 5, 0, "power-loss:all-peers", []SourceEdit{
 		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
-	{"RangeStartsEarly", RuleExactRead, 5, "kill:peers", []SourceEdit{
+	{"RangeStartsEarly", RuleExactRead, 5, 0, "kill:peers", []SourceEdit{
 		{"internal/gateway/cache.go", "sliceBytes(offset, length int64) []byte {", "sliceBytes(offset, length int64) []byte {\noffset &^= 1"},
 	}},
-	{"NotFoundWithoutCatalog", RuleNotFound, 5, "kill:all-coordinators", []SourceEdit{
+	{"NotFoundWithoutCatalog", RuleNotFound, 5, 0, "kill:all-coordinators", []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
-	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, 6, "partition:leader-link", []SourceEdit{
+	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, 6, 1, "partition:leader-link", []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
 		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
-	{"DuplicatePutNamesReleasedFile", RuleConvergence, 6, "partition:leader-link", []SourceEdit{
+	{"DuplicatePutNamesReleasedFile", RuleConvergence, 6, 1, "partition:leader-link", []SourceEdit{
 		{"internal/catalog/names.go", "case t.read(outcomeKey, result) &&", "case false &&"},
 	}},
-	{"FailedNameChangeSucceeds", RuleNameOrder, 5, "kill:all-coordinators", []SourceEdit{
+	{"FailedNameChangeSucceeds", RuleNameOrder, 5, 0, "kill:all-coordinators", []SourceEdit{
 		{"internal/names/names.go", "s.submitChange(ctx, shard, change)", "s.submitChange(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
-	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, "partition:leader", []SourceEdit{
+	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, 0, "partition:leader", []SourceEdit{
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
 		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
-	{"NameCacheOutlivesLease", RuleNameOrder, 6, "partition:gateway", []SourceEdit{
+	{"NameCacheOutlivesLease", RuleNameOrder, 6, 1, "partition:gateway", []SourceEdit{
 		{"internal/names/cache.go", "!entry.lease.IsValid() ||", ""},
 	}},
-	{"PageRepeatsKey", RuleListing, 5, "kill:peers", []SourceEdit{
+	{"PageRepeatsKey", RuleListing, 5, 0, "kill:peers", []SourceEdit{
 		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
 	}},
-	{"AbortKeepsUpload", RuleMultipart, 5, "kill:peers", []SourceEdit{
+	{"AbortKeepsUpload", RuleMultipart, 5, 0, "kill:peers", []SourceEdit{
 		{"internal/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
-	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, "kill:peers", []SourceEdit{
+	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, 0, "kill:peers", []SourceEdit{
 		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
-	{"OnlyFirstHolderIsAsked", RuleReadability, 1, "kill:peers", []SourceEdit{
+	{"OnlyFirstHolderIsAsked", RuleReadability, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
 	}},
-	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, "kill:peers", []SourceEdit{
+	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/shardleader/cleanup.go", "cmp.Or(dead, holder.Unremoved)", "cmp.Or(dead, holder.Unremoved).Union(volume.Live)"},
 	}},
-	{"LimitIsTooHigh", RuleCopyLimit, 3, "kill:peers", []SourceEdit{
+	{"LimitIsTooHigh", RuleCopyLimit, 3, 3, "kill:peers", []SourceEdit{
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 	}},
-	{"RepairAboveFloor", RuleFloor, 1, "kill:peers", []SourceEdit{
+	{"RepairAboveFloor", RuleFloor, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
 		{"internal/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
-	{"GatewayLossIsDeparture", RuleRepairStorm, 4, "kill:gateway", []SourceEdit{
+	{"GatewayLossIsDeparture", RuleRepairStorm, 4, 4, "kill:gateway", []SourceEdit{
 		{"internal/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 			for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
 				if home != nil && home.getObservation() == observationLost && peerID%3 > 0 {
@@ -124,10 +124,10 @@ var plantedBugs = []struct {
 				}
 			}`},
 	}},
-	{"InventoryIgnoresLosses", RulePhantomCopy, 1, "empty-disk:peer", []SourceEdit{
+	{"InventoryIgnoresLosses", RulePhantomCopy, 1, 1, "empty-disk:peer", []SourceEdit{
 		{"internal/shardleader/inventory.go", "[]byte(expected.Subtract(listed))", "nil"},
 	}},
-	{"DeletedCopiesStay", RuleConvergence, 5, "kill:peers", []SourceEdit{
+	{"DeletedCopiesStay", RuleConvergence, 5, 0, "kill:peers", []SourceEdit{
 		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},
 	}},
 }
@@ -141,6 +141,7 @@ func TestPlantedBugs(t *testing.T) {
 			t.Parallel()
 			options := NewDefaultOptions()
 			options.FirstSeed, options.Scenarios, options.UsesLoopDisks = bug.seed, []string{bug.scenario}, strings.HasPrefix(bug.scenario, faultPowerLoss)
+			options.ConfigurationIndex = bug.configurationIndex
 			options.Duration, options.ConvergenceTimeout, options.ReadRate, options.WriteRate = 25*time.Second, 10*time.Second, 500, 100
 			if bug.scenario == faultPartition+":"+targetGateway {
 				// A partition must outlast a lease, and cut off a gateway with a cached name.

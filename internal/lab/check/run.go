@@ -26,6 +26,8 @@ type Options struct {
 	Executable string
 	FirstSeed  uint64
 	SeedCount  int
+	// ConfigurationIndex selects the cluster of every seed. If it is negative, each seed selects its own.
+	ConfigurationIndex int
 	// Parallelism is the number of clusters that run at once.
 	Parallelism int
 	// Each seed runs faults for Duration, and after that until it has sent MinOperations requests.
@@ -47,7 +49,7 @@ type Options struct {
 // NewDefaultOptions returns the options of one short run.
 func NewDefaultOptions() Options {
 	return Options{
-		FirstSeed: 1, SeedCount: 1, Parallelism: max(1, runtime.NumCPU()/2), Duration: time.Minute, ReadRate: 6000, WriteRate: 200,
+		FirstSeed: 1, SeedCount: 1, ConfigurationIndex: -1, Parallelism: max(1, runtime.NumCPU()/2), Duration: time.Minute, ReadRate: 6000, WriteRate: 200,
 		RecoveryTime: DefaultRecoveryTime, ConvergenceTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -61,6 +63,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("seeds is %d and parallel is %d; expected at least 1", o.SeedCount, o.Parallelism)
 	case !(o.ReadRate > 0 && o.WriteRate > 0):
 		return fmt.Errorf("read rate is %v and write rate is %v; expected positive rates", o.ReadRate, o.WriteRate)
+	case o.ConfigurationIndex >= len(configurations):
+		return fmt.Errorf("configuration is %d; expected at most %d", o.ConfigurationIndex, len(configurations)-1)
 	case o.UsesLoopDisks && os.Geteuid() != 0:
 		return errors.New("loop disks need root")
 	}
@@ -119,7 +123,11 @@ func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := startTestbed(ctx, options, configurations[seed%uint64(len(configurations))], directory, recorder)
+	selected := configurations[seed%uint64(len(configurations))]
+	if options.ConfigurationIndex >= 0 {
+		selected = configurations[options.ConfigurationIndex]
+	}
+	cluster, err := startTestbed(ctx, options, selected, directory, recorder)
 	if err != nil {
 		return nil, errors.Join(err, recorder.Close())
 	}
@@ -163,7 +171,7 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 		return elapsed >= t.options.Duration && workload.operationCount.Load() >= t.options.MinOperations
 	})
 	faultsEnd := getTime()
-	syncutil.Sleep(ctx, min(t.options.RecoveryTime, DefaultRecoveryTime)+time.Second)
+	syncutil.Sleep(ctx, t.getRecoveryDelay())
 	stopClients()
 	clients.Wait()
 	if err != nil {

@@ -31,6 +31,12 @@ const (
 	targetLeaderLink = "leader-link"
 )
 
+const (
+	maxFaultDuration = 8 * time.Second
+	// After one episode in recoveryPeriod, the cluster recovers fully, which ends the exemptions of earlier faults.
+	recoveryPeriod = 3
+)
+
 // scenario is a kind of fault and the set of nodes that it hits.
 type scenario struct{ kind, target string }
 
@@ -50,6 +56,9 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	for _, kind := range []string{faultPartition, faultOneWay} {
 		add(kind, targetPeers, targetGateway, targetLeader, targetAllCoordinators, targetSite, targetLeaderLink)
 	}
+	add(faultLinkStall, targetPeerLink, targetGatewayLink, targetAfterPartition, targetPeers, targetGateway, targetLeader)
+	add(faultPartition, targetPeerLink, targetGatewayLink)
+	add(faultKill, targetRejoin, targetRejoin)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
 	}
@@ -109,11 +118,8 @@ func (t *testbed) selectNodes(random *rand.Rand, target string) []string {
 
 // planInjection returns false if the scenario cannot run beside the faults of busyNodes.
 func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes map[string]bool) (injection, bool) {
-	planned := injection{
-		Fault: Fault{Kind: selected.kind, Nodes: t.selectNodes(random, selected.target)}, scenario: selected.String(),
-		delay: drawDuration(random, 0, 2*time.Second), duration: drawDuration(random, 200*time.Millisecond, 8*time.Second),
-		random: rand.New(rand.NewPCG(random.Uint64(), 0)),
-	}
+	planned := newInjection(random, Fault{Kind: selected.kind, Nodes: t.selectNodes(random, selected.target)},
+		drawDuration(random, 0, 2*time.Second), drawDuration(random, 200*time.Millisecond, maxFaultDuration))
 	if faultEffects[selected.kind]&cutsLinks != 0 {
 		// Half of the partitions are partial: the nodes lose only one role, or one gateway.
 		if selected.target == targetLeaderLink {
@@ -149,8 +155,8 @@ func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes 
 func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapsed time.Duration) bool) (map[string]int64, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	counts := map[string]int64{}
-	var undrawn []scenario
-	start := getTime()
+	undrawn := slices.DeleteFunc(slices.Clone(t.firstScenarios), func(s scenario) bool { return !slices.Contains(listScenarios(t.options), s) })
+	start, episodeCount := getTime(), 0
 	for syncutil.Sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
 		if t.isCoordinatorDiskSuspect.Load() && t.areReplicasRecovered() {
 			t.isCoordinatorDiskSuspect.Store(false)
@@ -162,14 +168,23 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 				undrawn = listScenarios(t.options)
 				random.Shuffle(len(undrawn), func(i, j int) { undrawn[i], undrawn[j] = undrawn[j], undrawn[i] })
 			}
-			if planned, ok := t.planInjection(random, undrawn[0], busyNodes); ok {
+			selected := undrawn[0]
+			if sequence := t.planSequence(random, selected); sequence != nil {
+				// A sequence is an episode of its own.
+				if len(episode) == 0 {
+					episode, undrawn = sequence, undrawn[1:]
+					counts[selected.String()]++
+				}
+				break
+			}
+			if planned, ok := t.planInjection(random, selected, busyNodes); ok {
 				episode = append(episode, planned)
+				counts[selected.String()]++
 			}
 			undrawn = undrawn[1:]
 		}
 		var group errgroup.Group
 		for _, planned := range episode {
-			counts[planned.scenario]++
 			planned.Start = episodeStart
 			group.Go(func() error { return t.runInjection(ctx, planned) })
 		}
@@ -177,13 +192,22 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 			return counts, err
 		}
 		if len(episode) > 0 {
-			syncutil.Sleep(ctx, drawDuration(random, 0, 4*time.Second))
+			gap := drawDuration(random, 0, 4*time.Second)
+			if episodeCount++; episodeCount%recoveryPeriod == 0 {
+				gap = t.getRecoveryDelay()
+			}
+			syncutil.Sleep(ctx, gap)
 		}
 		if err := t.restartCrashedNodes(ctx, episodeStart); err != nil {
 			return counts, err
 		}
 	}
 	return counts, ctx.Err()
+}
+
+// getRecoveryDelay returns a time without faults after which the rules exempt nothing, unless the recovery time is raised.
+func (t *testbed) getRecoveryDelay() time.Duration {
+	return min(t.options.RecoveryTime, DefaultRecoveryTime) + time.Second
 }
 
 func (t *testbed) restartCrashedNodes(ctx context.Context, since Time) error {

@@ -19,28 +19,38 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	heartbeatInterval = 700 * time.Millisecond
-	shardCount        = 2
-	maxVolumeBytes    = 1 << 20
-	readinessTimeout  = 30 * time.Second
+	shortHeartbeatInterval = 700 * time.Millisecond
+	shardCount             = 2
+	maxVolumeBytes         = 1 << 20
+	readinessTimeout       = 30 * time.Second
 )
 
 // configuration is the cluster that a run's seed selects.
 type configuration struct {
 	Settings
 	peerCount, gatewayCount, coordinatorCount int
+	heartbeatInterval                         time.Duration
+	// firstScenarios are the ones for which the configuration exists. They run before the random ones.
+	firstScenarios []scenario
 }
 
 // configurations mix the defaults with small limits and short departure timeouts, so that limit, expiry and rejoining occur.
 var configurations = []configuration{
-	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3},
-	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3},
-	{Settings{Target: 3, Spare: 2, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3},
-	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 2, 5},
-	{Settings{Target: 4, Spare: 2, Floor: 2, DepartureTimeout: 4 * time.Second}, 12, 2, 1},
+	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3, shortHeartbeatInterval, nil},
+	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3, shortHeartbeatInterval, nil},
+	{Settings{Target: 3, Spare: 2, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3, shortHeartbeatInterval, nil},
+	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 2, 5, shortHeartbeatInterval, nil},
+	{Settings{Target: 4, Spare: 2, Floor: 2, DepartureTimeout: 4 * time.Second}, 12, 2, 1, shortHeartbeatInterval, nil},
+	{Settings{Target: 3, Spare: 3, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 3, 3, wire.NewDefaultSettings().GetHeartbeatInterval(), []scenario{
+		{faultLinkStall, targetPeerLink}, {faultLinkStall, targetAfterPartition}, {faultLinkStall, targetGatewayLink},
+	}},
+	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 6 * time.Second}, 18, 2, 3, shortHeartbeatInterval, []scenario{
+		{faultKill, targetPeers}, {faultKill, targetRejoin}, {faultKill, targetRejoin},
+	}},
 }
 
 // testbed is a local cluster with proxies in front of its servers and samplers on its peers' disks.
@@ -73,7 +83,7 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	t.Quorum = int(settings.ReplicaCount)/2 + 1
 	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	settings.Target, settings.Spare, settings.Floor = uint32(t.Target), uint32(t.Spare), uint32(t.Floor)
-	settings.DepartureTimeoutMs, settings.HeartbeatIntervalMs = t.DepartureTimeout.Milliseconds(), heartbeatInterval.Milliseconds()
+	settings.DepartureTimeoutMs, settings.HeartbeatIntervalMs = t.DepartureTimeout.Milliseconds(), t.heartbeatInterval.Milliseconds()
 	settings.ShardCount, settings.MaxVolumeBytes = shardCount, maxVolumeBytes
 	// Six churn groups of several peers each, so that three peers are not always three groups.
 	peers := localcluster.GeneratePeers(t.peerCount)

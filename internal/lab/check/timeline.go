@@ -14,6 +14,7 @@ const (
 	faultPause        = "pause"
 	faultPartition    = "partition"
 	faultOneWay       = "one-way-partition"
+	faultLinkStall    = "link-stall"
 	faultPowerLoss    = "power-loss"
 	faultEmptyDisk    = "empty-disk"
 	faultOldDisk      = "old-disk"
@@ -42,7 +43,7 @@ const (
 
 var faultEffects = map[string]effect{
 	faultKill: stopsService, faultPause: stopsService, faultCrash: stopsService, faultMachineStall: stopsService,
-	faultPartition: cutsLinks, faultOneWay: cutsLinks,
+	faultPartition: cutsLinks, faultOneWay: cutsLinks, faultLinkStall: cutsLinks,
 	faultFullDisk: stopsService, faultWriteErrors: stopsService, faultStalledDisk: stopsService,
 	faultPowerLoss: stopsService | dropsUnsynced,
 	faultEmptyDisk: stopsService | altersDisk, faultOldDisk: stopsService | altersDisk, faultClonedDisk: stopsService | altersDisk,

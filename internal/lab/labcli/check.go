@@ -60,6 +60,7 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	flags.BoolVar(&options.KeepsAll, "keep", false, "also keep the directories of seeds that pass")
 	flags.Uint64Var(&options.FirstSeed, "seed", options.FirstSeed, "first seed")
 	flags.IntVar(&options.SeedCount, "seeds", options.SeedCount, "number of consecutive seeds")
+	flags.IntVar(&options.ConfigurationIndex, "configuration", options.ConfigurationIndex, "index of the cluster configuration; if negative, each seed selects one")
 	flags.IntVar(&options.Parallelism, "parallel", options.Parallelism, "clusters that run at once")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "least time for which each seed starts faults")
 	flags.Int64Var(&options.MinOperations, "operations", 0, "least number of requests per seed")

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// The targets of scenarios that are sequences of faults. Each reaches a state that independent faults rarely do, and
+// leaves the recovery time between its steps, so that the rules apply in that state.
+const (
+	targetPeerLink       = "peer-link"
+	targetGatewayLink    = "gateway-link"
+	targetAfterPartition = "after-partition"
+	targetRejoin         = "rejoin"
+)
+
+// minLinkStall outlasts the time for which a gateway waits for a silent holder.
+const minLinkStall = 4 * time.Second
+
+// planSequence returns nil if the scenario is a single fault.
+func (t *testbed) planSequence(random *rand.Rand, selected scenario) []injection {
+	switch selected.target {
+	case targetPeerLink, targetGatewayLink, targetAfterPartition:
+		return t.planLinkFault(random, selected)
+	case targetRejoin:
+		return t.planRejoin(random, selected.kind)
+	}
+	return nil
+}
+
+func newInjection(random *rand.Rand, fault Fault, delay, duration time.Duration) injection {
+	return injection{Fault: fault, delay: delay, duration: duration, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+}
+
+// planLinkFault blocks one gateway's links to the peers or to one other gateway. Two thirds of the peers are down
+// meanwhile, so many files have one holder, and that has one route.
+func (t *testbed) planLinkFault(random *rand.Rand, selected scenario) (sequence []injection) {
+	peers, gateways := drawNodes(random, t.peers, len(t.peers)), drawNodes(random, t.gateways, 2)
+	running, stopped := peers[:len(peers)/3], peers[len(peers)/3:]
+	fault := Fault{Kind: selected.kind, Nodes: gateways[:1], Others: running}
+	if selected.target == targetGatewayLink || selected.target == targetAfterPartition && random.IntN(3) == 0 {
+		fault.Others = gateways[1:]
+	}
+	// The longer faults last until the heartbeats have timed out.
+	duration := drawDuration(random, minLinkStall, max(maxFaultDuration, 4*t.heartbeatInterval))
+	faultStart, checkStart := t.getRecoveryDelay(), t.getRecoveryDelay()
+	if selected.target == targetAfterPartition {
+		site := Fault{Kind: faultPartition, Nodes: slices.Concat(gateways[:1], stopped[:len(running)])}
+		sequence = append(sequence, newInjection(random, site, 0, drawDuration(random, time.Second, maxFaultDuration)))
+		faultStart, checkStart = 0, checkStart+sequence[0].duration
+	}
+	return append(sequence,
+		newInjection(random, fault, faultStart, checkStart-faultStart+duration),
+		newInjection(random, Fault{Kind: faultKill, Nodes: stopped}, checkStart, duration))
+}
+
+// planRejoin stops all but two churn groups until repair has given their slots to those two. The returning holders then
+// have no slot, but some files need their group. Short outages of the other peers start repairs and completions beside them.
+func (t *testbed) planRejoin(random *rand.Rand, kind string) (sequence []injection) {
+	expiring := t.selectNodes(random, targetMostGroups)
+	remaining := slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool { return slices.Contains(expiring, peer) })
+	elapsed := min(t.DepartureTimeout, maxFaultDuration) + time.Second
+	stopEachRemainingPeer := func() {
+		for _, peer := range drawNodes(random, remaining, min(len(remaining), 4)) {
+			duration := drawDuration(random, time.Second, 3*time.Second)
+			sequence = append(sequence, newInjection(random, Fault{Kind: faultKill, Nodes: []string{peer}}, elapsed, duration))
+			elapsed += duration
+		}
+	}
+	stopEachRemainingPeer()
+	sequence = append(sequence, newInjection(random, Fault{Kind: kind, Nodes: expiring}, 0, elapsed))
+	elapsed += t.getRecoveryDelay()
+	stopEachRemainingPeer()
+	return sequence
+}
