@@ -113,3 +113,9 @@ So decrypting and hashing each chunk as it arrives could save about 2%, and was 
 | Page faults, interrupts, scheduling and all other code | 16% | No |
 
 The first five rows alone allow 77%. Sending pooled buffers without a copy is unsafe, because `sendfile` and `vmsplice` do not say when the receiver has read the pages.
+
+## `cachestat` can undercount
+
+On Linux 7.3 with all cores busy, `TestCachedReadEqualsRead` failed in 5 of 300 runs. `cachestat` reported one page fewer than the range had, and none evicted.
+The peer then takes the ordinary path, so only the test was wrong to expect every call to be served. It now asks up to three times. A refused call loads
+no page, so a later success shows that the count was wrong.

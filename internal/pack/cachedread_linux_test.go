@@ -13,8 +13,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-func (f *fixture) readCached(file testFile, offset, length int) ([]byte, bool) {
-	return f.ReadCached(&wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Offset: int64(offset), Length: int64(length)})
+// readCached reports false only after three refusals, because cachestat can undercount on a busy machine.
+func (f *fixture) readCached(file testFile, offset, length int) (data []byte, ok bool) {
+	for attempt := 0; attempt < 3 && !ok; attempt++ {
+		data, ok = f.ReadCached(&wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Offset: int64(offset), Length: int64(length)})
+	}
+	return data, ok
 }
 
 // newCachedFixture stores file, and returns a second descriptor of its pack.
