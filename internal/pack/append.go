@@ -164,7 +164,8 @@ func (p *pack) appendPart(target record, writerID uint64, offset int64, payload 
 		}
 	}
 	missingCount := w.missingCount
-	isRetry := !isDuplicate && !isWritten && missingCount == countParts(target.size)-1 &&
+	// The part that finished this write is confirmed again if every repeated part equals the stored copy's.
+	isRetry := !isDuplicate && !isWritten && w.target.offset == 0 &&
 		slices.Contains(p.finishedParts, finishedPart{w.key, offset}) && p.findEntry(target.fileID).kind == kindCopy
 	p.mu.Unlock()
 

@@ -279,3 +279,14 @@ func TestReadsAndInspectDuringAppendsRemovalsAndCompaction(t *testing.T) {
 	info, err := os.Stat(f.getPack(testVolume).path)
 	f.expectTrue(err == nil && info.Size() < 110_000, "pack is %v, %v", info, err)
 }
+
+// A stalled route loses the responses to every part in flight, and their repetitions arrive in any order.
+func TestRepeatedLastPartIsConfirmedAfterOtherRepeatedParts(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 3*wire.PartSize+1)
+	for step, part := range []int{0, 1, 2, 3, 2, 3} {
+		isComplete, err := f.appendPart(file, part)
+		f.expectTrue(err == nil && isComplete == (part == 3), "step %d: part %d returned %v and %v", step, part, isComplete, err)
+	}
+	f.losePower(1)
+	f.expectFiles(file)
+}
