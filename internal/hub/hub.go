@@ -102,7 +102,7 @@ func New(config Config) *Hub {
 	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
-	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux)
+	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute)
 	return h
 }
 

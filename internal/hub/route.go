@@ -2,45 +2,32 @@ package hub
 
 import (
 	"context"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// Route returns a caller for the peer. It uses this gateway's connection if there is one, and another gateway's if
-// there is none or it breaks. A peer that reports that it is not serving is still called.
-func (h *Hub) Route(peerID uint64) link.Caller { return route{hub: h, peerID: peerID} }
+// A probe of a route pings the peer only after a silence in which its uplink could have sent quietBytes, within these
+// limits. A very slow uplink sends in bursts that are far apart, and pongs must not take a large share of it.
+const (
+	quietBytes   = 2 << 10
+	minQuietTime = 100 * time.Millisecond
+	maxQuietTime = time.Second
+)
+
+// Route returns a caller for the peer; see presence.View.Route. A peer that reports that it is not serving is still called.
+func (h *Hub) Route(peerID uint64) link.Caller { return h.view.Route(peerID) }
 
 // GetOwnerGateway returns the responsive gateway that ranks first for key, or nil if that is this one.
 func (h *Hub) GetOwnerGateway(key uint64) link.Caller { return h.view.GetOwnerGateway(key) }
 
-type route struct {
-	hub    *Hub
-	peerID uint64
-}
-
-func (r route) Call(ctx context.Context, request link.Request) (link.Response, error) {
-	h := r.hub
-	request.Target = 0
-	s := h.getSession(r.peerID)
-	switch {
-	case s == nil:
-		return h.view.CallPeer(ctx, r.peerID, request)
-	case s.isOverdue.Load():
-		// The path between this gateway and the peer may be broken while another gateway's path works.
-		response, err := h.view.CallPeer(ctx, r.peerID, request)
-		if link.GetCode(err) != link.CodeUnavailable || ctx.Err() != nil {
-			return response, err
-		}
-		return s.conn.Call(ctx, request)
+func (h *Hub) getDirectRoute(peerID uint64) (route *presence.RouteMonitor, isOverdue bool) {
+	if s := h.getSession(peerID); s != nil {
+		return s.route, s.isOverdue.Load()
 	}
-	response, err := s.conn.Call(ctx, request)
-	if !link.IsTransportError(err) {
-		return response, err
-	}
-	if replacement := h.getSession(r.peerID); replacement != nil && replacement != s {
-		return replacement.conn.Call(ctx, request)
-	}
-	return h.view.CallPeer(ctx, r.peerID, request)
+	return nil, false
 }
 
 // forwardRequest sends a server's request to a peer of this gateway. It never uses another gateway.
@@ -50,6 +37,26 @@ func (h *Hub) forwardRequest(ctx context.Context, request link.Request) (link.Re
 		return link.Response{}, link.Errorf(link.CodeUnavailable,
 			"peer %016x has no link to gateway %s", request.Target, h.config.AdvertiseAddress)
 	}
-	request.Target = 0
-	return s.conn.Call(ctx, request)
+	return s.Call(ctx, request)
+}
+
+// Call sends request to the peer. It answers wire.Probe itself, as soon as the link is known to deliver bytes, because
+// a busy peer's answer would wait behind the data in its socket.
+func (s *session) Call(ctx context.Context, request link.Request) (link.Response, error) {
+	if request.Method != wire.Probe.ID {
+		request.Target = 0
+		return s.conn.Call(ctx, request)
+	}
+	if s.conn.GetIdleTime() < s.getQuietTime() {
+		return link.Response{}, nil
+	}
+	return link.Response{}, s.conn.Ping(ctx)
+}
+
+func (s *session) getQuietTime() time.Duration {
+	bytesPerSecond := s.presence.Load().Spec.GetUplinkBytesPerSecond()
+	if bytesPerSecond <= 0 {
+		return minQuietTime
+	}
+	return min(max(quietBytes*time.Second/time.Duration(bytesPerSecond), minQuietTime), maxQuietTime)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -27,6 +28,7 @@ const (
 // session is a peer's connection after its Hello.
 type session struct {
 	conn      *link.Conn
+	route     *presence.RouteMonitor
 	principal identity.Principal
 	bootID    uint64
 	// startedAt is when the peer's process started, on this gateway's monotonic clock.

@@ -28,6 +28,9 @@ type Request struct {
 	Background bool
 	// Header is an encoded protobuf message. Payload is bulk data, which is never parsed.
 	Header, Payload []byte
+	// Interrupt, once closed, ends a call on a Conn or a Pool as its context would, but with ErrInterrupted. Many calls
+	// can share it without the allocations of a context. It may be nil, and is not sent.
+	Interrupt <-chan struct{}
 
 	// isReceived marks a request that a Conn has read. It has its own buffer and goroutine, so Mux needs neither.
 	isReceived bool

@@ -129,9 +129,8 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 // run reads frames until the connection closes, then waits for the writer and the handlers.
 func (c *Conn) run() {
 	reader := frameReader{conn: c}
-	if mux, ok := c.options.Handler.(*Mux); ok {
-		reader.mux, c.transport.beforeReceive = mux, reader.flushResponses
-	}
+	reader.mux, _ = c.options.Handler.(*Mux)
+	c.transport.beforeReceive = reader.prepareReceive
 	var err error
 	for err == nil {
 		err = reader.readFrame()
@@ -167,6 +166,8 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	case <-call.done:
 	case <-ctx.Done():
 		c.abandonCall(call.request.callID, newContextError(ctx))
+	case <-request.Interrupt:
+		c.abandonCall(call.request.callID, ErrInterrupted)
 	}
 	return call.result.response, call.result.err
 }
@@ -310,6 +311,27 @@ func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }
 
 // GetTLSState returns the result of the handshake.
 func (c *Conn) GetTLSState() tls.ConnectionState { return c.stream.(*tls.Conn).ConnectionState() }
+
+// Ping returns nil once any further byte is received, so it needs no round trip while the remote side is sending.
+// The calls between two receipts share one ping frame.
+func (c *Conn) Ping(ctx context.Context) error {
+	c.mu.Lock()
+	received := c.transport.nextReceive.Load()
+	if received == nil {
+		received = new(make(chan struct{}))
+		c.transport.nextReceive.Store(received)
+		c.sendEmptyFrameLocked(framePing)
+	}
+	c.mu.Unlock()
+	select {
+	case <-*received:
+		return nil
+	case <-c.done:
+		return c.err
+	case <-ctx.Done():
+		return newContextError(ctx)
+	}
+}
 
 // GetIdleTime returns the time since the last byte was received.
 func (c *Conn) GetIdleTime() time.Duration {

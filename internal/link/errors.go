@@ -51,6 +51,9 @@ type Error struct {
 	isTransport bool
 }
 
+// ErrInterrupted is the result of a call whose Request.Interrupt was closed. The call may have been executed.
+var ErrInterrupted error = &Error{Code: CodeUnavailable, Message: "the call was interrupted", cause: context.Canceled}
+
 // Error returns the message, or the code's name when there is none.
 func (e *Error) Error() string {
 	if e.Message == "" {

@@ -92,20 +92,22 @@ func (e *endpoint) Call(ctx context.Context, request Request) (Response, error) 
 	e.pool.mu.RUnlock()
 	if conn == nil || conn.Err() != nil {
 		var err error
-		if conn, err = e.waitForConn(ctx); err != nil {
+		if conn, err = e.waitForConn(ctx, request.Interrupt); err != nil {
 			return Response{}, err
 		}
 	}
 	return conn.Call(ctx, request)
 }
 
-func (e *endpoint) waitForConn(ctx context.Context) (*Conn, error) {
+func (e *endpoint) waitForConn(ctx context.Context, interrupt <-chan struct{}) (*Conn, error) {
 	if dialDone, probeTimeout := e.startDial(); dialDone != nil {
 		select {
 		case <-dialDone:
 		case <-probeTimeout:
 		case <-ctx.Done():
 			return nil, newContextError(ctx)
+		case <-interrupt:
+			return nil, ErrInterrupted
 		}
 	}
 	e.pool.mu.RLock()

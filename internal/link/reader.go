@@ -10,7 +10,7 @@ import (
 
 // progressInterval is the longest silence of a side that is receiving a large message. The sender's pings may be
 // queued behind that message in the network, so the receiver sends pongs unasked.
-const progressInterval = 500 * time.Millisecond
+const progressInterval = 100 * time.Millisecond
 
 // partialMessage is a message that is being received.
 type partialMessage struct {
@@ -40,6 +40,10 @@ type frameReader struct {
 	mux *Mux
 	// unflushedBytes is positive while inline responses are queued for which no writer was started.
 	unflushedBytes int
+	// isReadingData is true while the data of a frame is being read.
+	isReadingData bool
+	// lastPong is the value of readClock when the last pong was queued.
+	lastPong int64
 }
 
 func (r *frameReader) readFrame() error {
@@ -55,9 +59,7 @@ func (r *frameReader) readFrame() error {
 	case (kind == frameRequest || kind == frameResponse) && length >= envelopeSize && partial == nil:
 		return r.readFirstFrame(kind, lane, length-envelopeSize)
 	case kind == frameData && partial != nil:
-		if r.conn.transport.lastReceive.Load()-r.conn.transport.lastSend.Load() > int64(progressInterval) {
-			r.sendPong()
-		}
+		r.reportProgress()
 		return r.readData(partial, length)
 	case kind == frameAbort && length == 0 && partial != nil:
 		r.lanes[lane] = nil
@@ -90,7 +92,22 @@ func (r *frameReader) readScratch(length int) ([]byte, error) {
 	return r.scratch[:length], err
 }
 
+// prepareReceive runs before each read that may wait. On a slow link, one frame takes longer than progressInterval.
+func (r *frameReader) prepareReceive() {
+	r.flushResponses()
+	if r.isReadingData {
+		r.reportProgress()
+	}
+}
+
+func (r *frameReader) reportProgress() {
+	if t := r.conn.transport; t.lastReceive.Load()-max(t.lastSend.Load(), r.lastPong) > int64(progressInterval) {
+		r.sendPong()
+	}
+}
+
 func (r *frameReader) sendPong() {
+	r.lastPong = readClock()
 	r.conn.mu.Lock()
 	defer r.conn.mu.Unlock()
 	r.conn.sendEmptyFrameLocked(framePong)
@@ -152,6 +169,7 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	if remaining := partial.getSize() - partial.receivedSize; length > remaining {
 		return newFrameError("%d data bytes exceed the %d that remain of the message", length, remaining)
 	}
+	r.isReadingData = true
 	if partial.isExpected {
 		header, payload := sliceBody(partial.header, partial.payload, partial.receivedSize, partial.receivedSize+length)
 		if _, err = io.ReadFull(r.conn.stream, header); err == nil {
@@ -160,6 +178,7 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	} else {
 		_, err = io.CopyN(io.Discard, r.conn.stream, int64(length))
 	}
+	r.isReadingData = false
 	if partial.receivedSize += length; err != nil || partial.receivedSize < partial.getSize() {
 		return err
 	}

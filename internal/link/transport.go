@@ -54,6 +54,8 @@ type transport struct {
 	lastReceive, lastSend atomic.Int64
 	reader                bufferedReader
 	writer                nonblockingWriter
+	// nextReceive, if set, is closed and cleared when bytes are received.
+	nextReceive atomic.Pointer[chan struct{}]
 	// beforeReceive, if set, is called before each read that may wait.
 	beforeReceive func()
 	// isBatching is set after the handshake. Write then never blocks, so nothing waits while it holds a lock of TLS.
@@ -94,6 +96,9 @@ func (t *transport) Read(p []byte) (int, error) {
 	n, err := t.reader.Read(p)
 	if n > 0 {
 		t.lastReceive.Store(readClock())
+		if t.nextReceive.Load() != nil {
+			close(*t.nextReceive.Swap(nil))
+		}
 	}
 	return n, err
 }

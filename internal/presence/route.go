@@ -2,102 +2,152 @@ package presence
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
 )
 
+// maxInterruptions is how often a call leaves a stalled route. It then stays on its route, so that wrong verdicts
+// cannot fail it.
+const maxInterruptions = 3
+
 // Route returns a caller for the peer. Each call tries, until one returns anything but CodeUnavailable:
 //
-//  1. the responsive gateways that list the peer;
-//  2. its responsive home gateways, because presence lags;
-//  3. the unresponsive ones of both kinds, except a home gateway that would block after another has responded.
+//  1. the local gateway's own link, unless it is stalled or overdue;
+//  2. the responsive routes through the gateways that list the peer;
+//  3. those through its home gateways, because presence lags;
+//  4. the unresponsive ones of both kinds, except a home gateway that would block after another has responded;
+//  5. the link that step 1 skipped.
 //
-// In steps 1 and 2 a call moves on as soon as its gateway becomes unresponsive, so it may reach the peer twice.
-func (v *View) Route(peerID uint64) link.Caller { return route{view: v, peerID: peerID} }
+// In steps 2 and 3 a call moves on as soon as its gateway becomes unresponsive. In every step it starts again when its
+// route stalls; see RouteMonitor. So it may reach the peer more than once.
+func (v *View) Route(peerID uint64) link.Caller { return peerCaller{view: v, peerID: peerID} }
 
-type route struct {
+type peerCaller struct {
 	view   *View
 	peerID uint64
+	// interruptionCount belongs to one call, which has its own copy of the peerCaller.
+	interruptionCount int
 }
 
-func (r route) Call(ctx context.Context, request link.Request) (link.Response, error) {
-	return r.view.CallPeer(ctx, r.peerID, request)
-}
-
-// CallPeer is Route(peerID).Call(ctx, request).
-func (v *View) CallPeer(ctx context.Context, peerID uint64, request link.Request) (link.Response, error) {
-	if peerID == 0 {
+func (c peerCaller) Call(ctx context.Context, request link.Request) (link.Response, error) {
+	if c.peerID == 0 {
 		return link.Response{}, link.Errorf(link.CodeInvalid, "peer ID is 0; expected a nonzero ID")
 	}
-	request.Target = peerID
-	var candidateBuffer, deferredBuffer [4]*gateway
-	candidates, linkedCount := v.appendCandidates(candidateBuffer[:0], peerID)
+	request.Target = c.peerID
+	for ; ; c.interruptionCount++ {
+		response, err := c.tryRoutes(ctx, request)
+		if !errors.Is(err, link.ErrInterrupted) || c.interruptionCount == maxInterruptions {
+			return response, err
+		}
+	}
+}
+
+func (c peerCaller) tryRoutes(ctx context.Context, request link.Request) (link.Response, error) {
+	direct, isOverdue := c.view.getDirectRoute(c.peerID)
+	switch {
+	case direct == nil:
+		return c.tryRelayedRoutes(ctx, request)
+	case isOverdue || !direct.isResponsive():
+		if response, err := c.tryRelayedRoutes(ctx, request); !shouldTryNextRoute(ctx, err) {
+			return response, err
+		}
+		return c.callRoute(ctx, direct, direct.caller.Call, request)
+	}
+	response, err := c.callRoute(ctx, direct, direct.caller.Call, request)
+	if !link.IsTransportError(err) {
+		return response, err
+	}
+	if replacement, _ := c.view.getDirectRoute(c.peerID); replacement != nil && replacement != direct {
+		return c.callRoute(ctx, replacement, replacement.caller.Call, request)
+	}
+	return c.tryRelayedRoutes(ctx, request)
+}
+
+func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) (link.Response, error) {
+	var routeBuffer, deferredBuffer [4]*RouteMonitor
+	routes, linkedCount := c.view.appendRelayedRoutes(routeBuffer[:0], c.peerID)
 	deferred := deferredBuffer[:0]
 	var lastError error
 	hasResponse := false
-	for _, candidate := range candidates {
-		if !candidate.monitor.IsResponsive() {
-			deferred = append(deferred, candidate)
+	for _, route := range routes {
+		if !route.isResponsive() {
+			deferred = append(deferred, route)
 			continue
 		}
 		// Cancelling a call through the only gateway would gain nothing.
-		call := candidate.monitor.CallUntilStall
-		if len(candidates) == 1 {
-			call = candidate.monitor.Call
+		call := route.relay.monitor.CallUntilStall
+		if len(routes) == 1 {
+			call = route.caller.Call
 		}
-		response, err := call(ctx, request)
-		if link.GetCode(err) != link.CodeUnavailable || ctx.Err() != nil {
+		response, err := c.callRoute(ctx, route, call, request)
+		if !shouldTryNextRoute(ctx, err) {
 			return response, err
 		}
 		if liveness.IsResponse(err) {
 			hasResponse = true
 		} else {
-			deferred = append(deferred, candidate)
+			deferred = append(deferred, route)
 		}
 		lastError = err
 	}
-	for _, candidate := range deferred {
-		if hasResponse && candidate.monitor.IsProbeLate() && !slices.Contains(candidates[:linkedCount], candidate) {
+	for _, route := range deferred {
+		if hasResponse && route.relay.monitor.IsProbeLate() && !slices.Contains(routes[:linkedCount], route) {
 			continue
 		}
-		response, err := candidate.monitor.Call(ctx, request)
-		if link.GetCode(err) != link.CodeUnavailable || ctx.Err() != nil {
+		response, err := c.callRoute(ctx, route, route.caller.Call, request)
+		if !shouldTryNextRoute(ctx, err) {
 			return response, err
 		}
 		lastError = err
 	}
 	if lastError == nil {
-		lastError = link.Errorf(link.CodeUnavailable, "peer %016x has no link to a gateway", peerID)
+		lastError = link.Errorf(link.CodeUnavailable, "peer %016x has no link to a gateway", c.peerID)
 	}
 	return link.Response{}, lastError
 }
 
-// appendCandidates appends the linkedCount gateways that list the peer, then its other home gateways.
-func (v *View) appendCandidates(candidates []*gateway, peerID uint64) (_ []*gateway, linkedCount int) {
+// callRoute runs call, which uses route, under the route's monitor.
+func (c peerCaller) callRoute(ctx context.Context, route *RouteMonitor, call link.CallerFunc, request link.Request) (link.Response, error) {
+	if interrupt := route.beginCall(); c.interruptionCount < maxInterruptions {
+		request.Interrupt = interrupt
+	}
+	response, err := call(ctx, request)
+	route.endCall(err)
+	return response, err
+}
+
+func shouldTryNextRoute(ctx context.Context, err error) bool {
+	return link.GetCode(err) == link.CodeUnavailable && ctx.Err() == nil && !errors.Is(err, link.ErrInterrupted)
+}
+
+// appendRelayedRoutes appends the routes through the linkedCount gateways that list the peer, then those through its
+// other home gateways.
+func (v *View) appendRelayedRoutes(routes []*RouteMonitor, peerID uint64) (_ []*RouteMonitor, linkedCount int) {
 	for _, candidate := range v.getLinks(peerID) {
 		if candidate.gateway.address == v.localAddress {
 			continue
 		}
-		candidates = append(candidates, candidate.gateway)
-		if last := len(candidates) - 1; last > 0 && isPreferred(peerID, candidates[last], candidates[0]) {
-			candidates[0], candidates[last] = candidates[last], candidates[0]
+		routes = append(routes, candidate.route)
+		if last := len(routes) - 1; last > 0 && routes[last].isPreferredTo(routes[0]) {
+			routes[0], routes[last] = routes[last], routes[0]
 		}
 	}
-	linkedCount = len(candidates)
+	linkedCount = len(routes)
 	for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
-		if home != nil && home.address != v.localAddress && !slices.Contains(candidates, home) {
-			candidates = append(candidates, home)
+		if home != nil && home.address != v.localAddress && !slices.ContainsFunc(routes, func(r *RouteMonitor) bool { return r.relay == home }) {
+			routes = append(routes, v.getOrCreateRelayedRoute(peerID, home))
 		}
 	}
-	return candidates, linkedCount
+	return routes, linkedCount
 }
 
-// isPreferred orders gateways by responsiveness, then by rank, which spreads the peers evenly.
-func isPreferred(peerID uint64, candidate, other *gateway) bool {
-	if isResponsive := candidate.monitor.IsResponsive(); isResponsive != other.monitor.IsResponsive() {
+// isPreferredTo orders relayed routes by responsiveness, then by rank, which spreads the peers evenly.
+func (m *RouteMonitor) isPreferredTo(other *RouteMonitor) bool {
+	if isResponsive := m.isResponsive(); isResponsive != other.isResponsive() {
 		return isResponsive
 	}
-	return computeScore(peerID, candidate.addressHash) > computeScore(peerID, other.addressHash)
+	return computeScore(m.peerID, m.relay.addressHash) > computeScore(m.peerID, other.relay.addressHash)
 }

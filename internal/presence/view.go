@@ -8,6 +8,7 @@
 package presence
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -45,13 +46,18 @@ func (s State) String() string {
 type peerLink struct {
 	gateway  *gateway
 	presence *wire.PeerPresence
+	route    *RouteMonitor
 }
 
 // View is the merged presence of every gateway.
 type View struct {
-	getCaller    func(address string) link.Caller
-	onChange     func(peerID uint64)
-	localAddress string
+	getCaller      func(address string) link.Caller
+	onChange       func(peerID uint64)
+	localAddress   string
+	getDirectRoute DirectRouteFunc
+	// ctx ends the probes of routes when the view is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// links maps the ID of each online peer to an immutable []peerLink, oldest connection first.
 	links              sync.Map
@@ -75,21 +81,27 @@ func NewView(pool *link.Pool, onChange func(peerID uint64)) *View {
 	return newView(pool.Get, onChange)
 }
 
-// NewGatewayView returns the view of the gateway at localAddress. It watches that gateway through localCaller and
-// never routes through it, because a gateway calls its own peers directly.
-func NewGatewayView(pool *link.Pool, localAddress string, localCaller link.Caller) *View {
+// DirectRouteFunc returns the route over a gateway's own link to a peer, or nil if there is none. isOverdue means
+// that the link has missed a heartbeat.
+type DirectRouteFunc func(peerID uint64) (route *RouteMonitor, isOverdue bool)
+
+// NewGatewayView returns the view of the gateway at localAddress. It watches that gateway through localCaller, and
+// calls that gateway's own peers through getDirectRoute.
+func NewGatewayView(pool *link.Pool, localAddress string, localCaller link.Caller, getDirectRoute DirectRouteFunc) *View {
 	view := newView(func(address string) link.Caller {
 		if address == localAddress {
 			return localCaller
 		}
 		return pool.Get(address)
 	}, nil)
-	view.localAddress = localAddress
+	view.localAddress, view.getDirectRoute = localAddress, getDirectRoute
 	return view
 }
 
 func newView(getCaller func(address string) link.Caller, onChange func(peerID uint64)) *View {
 	view := &View{getCaller: getCaller, onChange: onChange}
+	view.getDirectRoute = func(uint64) (*RouteMonitor, bool) { return nil, false }
+	view.ctx, view.cancel = context.WithCancel(context.Background())
 	view.gateways.Store(new([]*gateway))
 	return view
 }
@@ -109,6 +121,7 @@ func (v *View) Close() {
 	v.configurationMutex.Lock()
 	defer v.configurationMutex.Unlock()
 	v.isClosed = true
+	v.cancel()
 	v.replaceGateways(nil)
 }
 
@@ -185,16 +198,16 @@ func (v *View) ListOnlinePeers() []uint64 {
 
 // GetGateway returns the address of a gateway that is linked to the peer, a responsive one if possible.
 func (v *View) GetGateway(peerID uint64) (address string, ok bool) {
-	var best *gateway
+	var best *RouteMonitor
 	for _, candidate := range v.getLinks(peerID) {
-		if best == nil || isPreferred(peerID, candidate.gateway, best) {
-			best = candidate.gateway
+		if best == nil || candidate.route.isPreferredTo(best) {
+			best = candidate.route
 		}
 	}
 	if best == nil {
 		return "", false
 	}
-	return best.address, true
+	return best.relay.address, true
 }
 
 func (v *View) getLinks(peerID uint64) []peerLink {

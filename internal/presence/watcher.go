@@ -3,6 +3,7 @@ package presence
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type gateway struct {
 	peerIDs     map[uint64]struct{}
 	cancel      context.CancelFunc
 	done        chan struct{}
+	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
+	stalledRoutes sync.Map
 }
 
 func (g *gateway) getObservation() observation { return observation(g.observation.Load()) }
@@ -163,7 +166,7 @@ func (v *View) setLink(peerID uint64, g *gateway, presence *wire.PeerPresence) {
 			links = slices.Delete(links, index, index+1)
 		}
 		if presence.GetOnline() {
-			links = append(links, peerLink{gateway: g, presence: presence})
+			links = append(links, peerLink{gateway: g, presence: presence, route: v.getOrCreateRelayedRoute(peerID, g)})
 		}
 	}
 	if len(links) == 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ import (
 
 // Timeout bounds every wait in a test. It is far longer than any expected duration.
 const Timeout = 30 * time.Second
+
+const anyLoopbackAddress = "127.0.0.1:0"
 
 // NewContext returns a context that ends with the test or after Timeout.
 func NewContext(t testing.TB) context.Context {
@@ -42,17 +45,23 @@ func NewPool(t testing.TB, authority *identity.Authority) *link.Pool {
 
 // Proxy is a TCP proxy with a fixed address. It closes new connections while its backend refuses them.
 type Proxy struct {
-	listener net.Listener
-	mutex    sync.Mutex
-	backend  string
-	// running is closed unless the proxy is paused.
-	running chan struct{}
+	// Gate applies to both directions of every connection.
+	Gate
+	listener    net.Listener
+	mutex       sync.Mutex
+	backend     string
+	connections []*Connection
 }
 
+// Connection controls the two directions of one connection through a Proxy.
+type Connection struct{ ToClient, ToBackend Gate }
+
 // NewProxy returns a proxy without a backend, which is closed with the test.
-func NewProxy(t testing.TB) *Proxy {
-	p := &Proxy{listener: listenOnLoopback(t), running: make(chan struct{})}
-	close(p.running)
+func NewProxy(t testing.TB) *Proxy { return NewProxyAt(t, anyLoopbackAddress) }
+
+// NewProxyAt is NewProxy on a given address.
+func NewProxyAt(t testing.TB, address string) *Proxy {
+	p := &Proxy{listener: listenOn(t, address)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var waitGroup sync.WaitGroup
 	waitGroup.Go(func() {
@@ -72,8 +81,8 @@ func NewProxy(t testing.TB) *Proxy {
 	return p
 }
 
-func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+func listenOn(t testing.TB, address string) net.Listener {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,28 +99,30 @@ func (p *Proxy) SetBackend(address string) {
 	p.backend = address
 }
 
-// Pause holds all bytes and closes, in both directions, until Resume.
-func (p *Proxy) Pause() {
+// ListConnections returns the open connections, oldest first.
+func (p *Proxy) ListConnections() []*Connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.running = make(chan struct{})
+	return slices.Clone(p.connections)
 }
 
-// Resume ends a Pause.
-func (p *Proxy) Resume() {
+func (p *Proxy) addConnection(added *Connection) (backend string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	close(p.running)
+	p.connections = append(p.connections, added)
+	return p.backend
 }
 
-func (p *Proxy) getState() (backend string, running <-chan struct{}) {
+func (p *Proxy) removeConnection(removed *Connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.backend, p.running
+	p.connections = slices.DeleteFunc(p.connections, func(other *Connection) bool { return other == removed })
 }
 
 func (p *Proxy) relayConnection(ctx context.Context, client net.Conn) {
-	address, _ := p.getState()
+	connection := new(Connection)
+	address := p.addConnection(connection)
+	defer p.removeConnection(connection)
 	backend, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		_ = client.Close()
@@ -120,10 +131,10 @@ func (p *Proxy) relayConnection(ctx context.Context, client net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var waitGroup sync.WaitGroup
-	for _, pair := range [][2]net.Conn{{client, backend}, {backend, client}} {
+	for gate, pair := range map[*Gate][2]net.Conn{&connection.ToClient: {client, backend}, &connection.ToBackend: {backend, client}} {
 		waitGroup.Go(func() {
 			defer cancel()
-			p.copyBytes(ctx, pair[0], pair[1])
+			p.copyBytes(ctx, gate, pair[0], pair[1])
 		})
 	}
 	<-ctx.Done()
@@ -131,14 +142,11 @@ func (p *Proxy) relayConnection(ctx context.Context, client net.Conn) {
 	waitGroup.Wait()
 }
 
-func (p *Proxy) copyBytes(ctx context.Context, destination, source net.Conn) {
+func (p *Proxy) copyBytes(ctx context.Context, gate *Gate, destination, source net.Conn) {
 	buffer := make([]byte, 16<<10)
 	for {
 		byteCount, readError := source.Read(buffer)
-		_, running := p.getState()
-		select {
-		case <-running:
-		case <-ctx.Done():
+		if !p.admitBytes(ctx, byteCount) || !gate.admitBytes(ctx, byteCount) {
 			return
 		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readError != nil {
@@ -149,7 +157,7 @@ func (p *Proxy) copyBytes(ctx context.Context, destination, source net.Conn) {
 
 // Serve runs serve on a new backend of the proxy until the returned function is called or the test ends.
 func (p *Proxy) Serve(t testing.TB, serve func(context.Context, net.Listener) error) (stop func()) {
-	listener := listenOnLoopback(t)
+	listener := listenOn(t, anyLoopbackAddress)
 	p.SetBackend(listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
