@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
 	// One verified page can take minutes, so progress is logged by time instead of after each page.
 	var finishedShardCount, checkedFileCount atomic.Int64
-	defer startProgressReports(func() {
+	defer syncutil.StartPeriodic(progressInterval, func() {
 		logger.Info("checking", "checked_files", checkedFileCount.Load(), "finished_shards", finishedShardCount.Load(), "shards", shardCount)
 	})()
 	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}

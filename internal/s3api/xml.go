@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -74,23 +76,14 @@ func (e *exchange) writeXML(rootName string, value any) error {
 // runWithKeepalive calls run, which must not use the response. If run is slow, the response starts with status 200 and
 // white space, as in S3, and clients then find a failure in its body.
 func (e *exchange) runWithKeepalive(run func() error) error {
-	finished, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-finished:
-				return
-			case <-time.After(keepaliveInterval):
-			}
-			if e.status == 0 {
-				e.startXML(http.StatusOK)
-			}
-			_, _ = io.WriteString(e.newBodyWriter(), " ")
-			_ = http.NewResponseController(e.writer).Flush()
+	stop := syncutil.StartPeriodic(keepaliveInterval, func() {
+		if e.status == 0 {
+			e.startXML(http.StatusOK)
 		}
-	}()
-	defer func() { close(finished); <-stopped }()
+		_, _ = io.WriteString(e.newBodyWriter(), " ")
+		_ = http.NewResponseController(e.writer).Flush()
+	})
+	defer stop()
 	return run()
 }
 

@@ -1,4 +1,4 @@
-// Package syncutil provides a cancellable sleep and a non-blocking wakeup.
+// Package syncutil provides cancellable sleeps, non-blocking wakeups, periodic calls and leases.
 package syncutil
 
 import (

@@ -32,3 +32,18 @@ func TestNotifyCoalescesWithoutBlocking(t *testing.T) {
 		t.Errorf("channel has %d notifications; expected 1", len(channel))
 	}
 }
+
+func TestStopWaitsForPeriodicCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finishedCount := 0
+		stop := StartPeriodic(time.Minute, func() {
+			time.Sleep(2 * time.Second)
+			finishedCount++
+		})
+		time.Sleep(3*time.Minute + time.Second)
+		stop()
+		if finishedCount != 3 {
+			t.Errorf("%d calls have finished; expected 3", finishedCount)
+		}
+	})
+}

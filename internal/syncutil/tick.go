@@ -1,6 +1,9 @@
 package syncutil
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // tickOrigin differs between processes, so that their ticks do not coincide.
 var tickOrigin = time.Now()
@@ -10,4 +13,25 @@ var tickOrigin = time.Now()
 func GetTimeToTick(interval time.Duration) time.Duration {
 	// Only the fake clock of a test is before the origin.
 	return interval - max(time.Since(tickOrigin), 0)%interval
+}
+
+// StartPeriodic calls run on another goroutine once in each interval. stop waits for a call in progress, and must be
+// called once.
+func StartPeriodic(interval time.Duration, run func()) (stop func()) {
+	stopped := make(chan struct{})
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for ticks := time.Tick(interval); ; {
+			select {
+			case <-stopped:
+				return
+			case <-ticks:
+				run()
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		worker.Wait()
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -31,10 +32,9 @@ type progress struct {
 	startedAt             time.Time
 	finishedCount, bytes  atomic.Int64
 	// bars and totalBar are nil unless the output is a terminal.
-	bars     *mpb.Progress
-	totalBar *mpb.Bar
-	stopped  chan struct{}
-	updater  sync.WaitGroup
+	bars        *mpb.Progress
+	totalBar    *mpb.Bar
+	stopUpdates func()
 }
 
 type lockedWriter struct {
@@ -49,7 +49,7 @@ func (w *lockedWriter) Write(data []byte) (int, error) {
 }
 
 func startProgress(options Options, tasks []Task) *progress {
-	p := &progress{log: &lockedWriter{writer: options.Log}, taskCount: int64(len(tasks)), startedAt: time.Now(), stopped: make(chan struct{})}
+	p := &progress{log: &lockedWriter{writer: options.Log}, taskCount: int64(len(tasks)), startedAt: time.Now(), stopUpdates: func() {}}
 	if options.IsQuiet {
 		return p
 	}
@@ -65,18 +65,7 @@ func startProgress(options Options, tasks []Task) *progress {
 		p.log = p.bars
 		interval, update = barInterval, p.updateTotalBar
 	}
-	p.updater.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-				update()
-			case <-p.stopped:
-				return
-			}
-		}
-	})
+	p.stopUpdates = syncutil.StartPeriodic(interval, update)
 	return p
 }
 
@@ -117,8 +106,7 @@ func (p *progress) trackTask(task Task) (onProgress func(int64), finish func(has
 }
 
 func (p *progress) stop() {
-	close(p.stopped)
-	p.updater.Wait()
+	p.stopUpdates()
 	if p.bars != nil {
 		p.updateTotalBar()
 		p.totalBar.Abort(false)
