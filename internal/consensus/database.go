@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
@@ -169,17 +171,11 @@ func writeSeed(db *pebble.DB, entry entryID, membership *consensuspb.Membership,
 	return batch.Commit(pebble.Sync)
 }
 
-// appendField appends field, prefixed by its uvarint length, to buffer.
-func appendField(buffer, field []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-}
-
-// cutField splits off the first field that appendField wrote.
+// cutField splits off the first field that protowire.AppendBytes wrote: a varint length, then that many bytes.
 func cutField(buffer []byte) (field, rest []byte, err error) {
-	length, prefixLength := binary.Uvarint(buffer)
-	if prefixLength <= 0 || length > uint64(len(buffer)-prefixLength) {
-		return nil, nil, fmt.Errorf("invalid field length %d in a buffer of %d bytes", length, len(buffer))
+	field, length := protowire.ConsumeBytes(buffer)
+	if length < 0 {
+		return nil, nil, fmt.Errorf("invalid field in a buffer of %d bytes: %v", len(buffer), protowire.ParseError(length))
 	}
-	end := prefixLength + int(length)
-	return buffer[prefixLength:end:end], buffer[end:], nil
+	return slices.Clip(field), buffer[length:], nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
@@ -51,7 +52,7 @@ const importChunkBytes = 1 << 20
 func (h *Host) ImportRecords(groupID uint32, importID uint64, produce func(write func(key, value []byte) error) error) error {
 	var chunk Chunk
 	err := produce(func(key, value []byte) error {
-		if chunk.Records = appendField(appendField(chunk.Records, key), value); len(chunk.Records) < importChunkBytes {
+		if chunk.Records = protowire.AppendBytes(protowire.AppendBytes(chunk.Records, key), value); len(chunk.Records) < importChunkBytes {
 			return nil
 		}
 		err := h.ImportChunk(groupID, importID, chunk)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
@@ -113,7 +114,7 @@ func (r *replica) proposeCommands(requests []*request) {
 			if err := requests[0].ctx.Err(); err != nil {
 				r.finishRequests(requests[:1], err)
 			} else {
-				data = appendField(data, requests[0].command)
+				data = protowire.AppendBytes(data, requests[0].command)
 				batch.requests = append(batch.requests, requests[0])
 			}
 			requests = requests[1:]

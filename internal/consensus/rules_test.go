@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"pgregory.net/rapid"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
@@ -90,8 +91,8 @@ func TestMembershipStepsConverge(t *testing.T) {
 }
 
 func FuzzDecodeSnapshotPayload(f *testing.F) {
-	f.Add(appendField(appendField(nil, []byte{firstStatePrefix}), []byte("value")))
-	f.Add(appendField(appendField(nil, []byte{hardStatePrefix}), nil))
+	f.Add(protowire.AppendBytes(protowire.AppendBytes(nil, []byte{firstStatePrefix}), []byte("value")))
+	f.Add(protowire.AppendBytes(protowire.AppendBytes(nil, []byte{hardStatePrefix}), nil))
 	f.Add(bytes.Repeat([]byte{0xff}, 12))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_ = DecodeRecords(payload, func(key, _ []byte) error {

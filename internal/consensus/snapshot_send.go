@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
@@ -101,7 +102,7 @@ func readSnapshotPayload(iterator *pebble.Iterator) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		payload = appendField(appendField(payload, iterator.Key()), value)
+		payload = protowire.AppendBytes(protowire.AppendBytes(payload, iterator.Key()), value)
 	}
 	return payload, iterator.Error()
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // An invitation is its prefix and the unpadded URL-safe base64 of: ID (8 bytes), expiry in Unix milliseconds or 0 (8),
@@ -67,7 +69,7 @@ func (a *Authority) NewInvitation(options InvitationOptions) (text string, id ui
 	body = binary.BigEndian.AppendUint64(body, uint64(expiry))
 	body = append(body, a.publicKey...)
 	for _, field := range append([]string{options.PeerName}, options.GatewayAddresses...) {
-		body = append(binary.AppendUvarint(body, uint64(len(field))), field...)
+		body = protowire.AppendString(body, field)
 	}
 	return encodeInvitation(append(body, a.computeInvitationMAC(body)...)), id
 }
@@ -137,12 +139,11 @@ func decodeInvitation(text string) (body, mac []byte, err error) {
 func parseInvitationBody(body []byte) (Invitation, error) {
 	var fields []string
 	for rest := body[invitationFixedSize:]; len(rest) > 0; {
-		length, prefixSize := binary.Uvarint(rest)
-		if prefixSize <= 0 || length > uint64(len(rest)-prefixSize) {
+		field, length := protowire.ConsumeString(rest)
+		if length < 0 {
 			return Invitation{}, errDamagedInvitation
 		}
-		rest = rest[prefixSize:]
-		fields, rest = append(fields, string(rest[:length])), rest[length:]
+		fields, rest = append(fields, field), rest[length:]
 	}
 	invitation := Invitation{
 		ID:               binary.BigEndian.Uint64(body),
