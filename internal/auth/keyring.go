@@ -14,6 +14,8 @@ import (
 var (
 	// ErrNotReady means that no directory is known yet, so no credential can be checked.
 	ErrNotReady = errors.New("the cluster's credentials are not loaded yet")
+	// ErrNoToken means that a request has no bearer token.
+	ErrNoToken = errors.New("the request needs the header 'Authorization: Bearer TOKEN'")
 	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.
 	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
 )
@@ -65,9 +67,14 @@ func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 	return nil, ErrInvalidCredential
 }
 
-// VerifyToken returns the credential of a bearer token. The time taken does not depend on the token's secret part;
-// the access key is not a secret.
-func (k *Keyring) VerifyToken(token string) (*Credential, error) {
+// VerifyBearer returns the credential of the bearer token in the value of an Authorization header. The time taken does
+// not depend on the token's secret part; the access key is not a secret.
+func (k *Keyring) VerifyBearer(authorization string) (*Credential, error) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, ErrNoToken
+	}
+	token = strings.TrimLeft(token, " ")
 	credential, err := k.FindCredential(token[:max(strings.LastIndexByte(token, '.'), 0)])
 	if err != nil {
 		return nil, err

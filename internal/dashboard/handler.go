@@ -116,12 +116,8 @@ func (d *Dashboard) serveJSON(getBody func(*http.Request) (any, error)) http.Han
 }
 
 func (d *Dashboard) authenticateRequest(request *http.Request) error {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return &apiError{http.StatusUnauthorized, "unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'"}
-	}
-	_, err := d.config.Keyring.VerifyToken(strings.TrimSpace(token))
-	if errors.Is(err, auth.ErrInvalidCredential) {
+	_, err := d.config.Keyring.VerifyBearer(request.Header.Get("Authorization"))
+	if errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential) {
 		return &apiError{http.StatusUnauthorized, "unauthorized", err.Error()}
 	}
 	return err

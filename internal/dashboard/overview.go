@@ -61,33 +61,26 @@ type Capacity struct {
 func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsage, samples []sample) {
 	o := &s.overview
 	o.IsReplay, o.Target, o.Floor = directory.Clock != nil, directory.Settings.Target, directory.Settings.Floor
-	o.ShardCount, o.AcceptingUploads = len(shards), len(o.MissingShards) == 0
-	o.FilesByReachableCopies = make([]int64, o.Target+1)
-	var sealedBytes int64
+	var statuses []*wire.ShardStatus
 	var risks []*wire.VolumeAtRisk
 	for _, shard := range shards {
-		status := shard.GetStatus()
-		o.AcceptingUploads = o.AcceptingUploads && status.GetChurnGroupsAccepting() >= wire.AcknowledgementGroups
-		o.FileCount += status.GetFileCount()
-		o.FileBytes += status.GetFileBytes()
-		o.OverLimitFiles += status.GetOverLimitFiles()
-		o.ActiveTransfers += status.GetActiveTransfers()
-		sealedBytes += status.GetSealedBytes()
-		for copyCount, fileCount := range status.GetFilesByReachableCopies() {
-			if copyCount == len(o.FilesByReachableCopies) {
-				o.FilesByReachableCopies = append(o.FilesByReachableCopies, 0)
-			}
-			o.FilesByReachableCopies[copyCount] += fileCount
-			if copyCount < int(o.Floor) {
-				o.FilesAtRisk += fileCount
-			}
+		if shard.GetStatus() != nil {
+			statuses = append(statuses, shard.Status)
 		}
 		risks = append(risks, shard.GetVolumesAtRisk()...)
+	}
+	total := wire.SumShardStatuses(statuses)
+	o.ShardCount, o.AcceptingUploads = len(shards), len(o.MissingShards) == 0 && total.IsAcceptingUploads()
+	o.FileCount, o.FileBytes, o.OverLimitFiles, o.ActiveTransfers = total.FileCount, total.FileBytes, total.OverLimitFiles, total.ActiveTransfers
+	o.FilesByReachableCopies = make([]int64, max(int(o.Target)+1, len(total.FilesByReachableCopies)))
+	copy(o.FilesByReachableCopies, total.FilesByReachableCopies)
+	for _, fileCount := range o.FilesByReachableCopies[:o.Floor] {
+		o.FilesAtRisk += fileCount
 	}
 	s.describeRisks(wire.SelectVolumesAtRisk(risks))
 	s.summarizePeers()
 	if growth, ok := measureGrowth(samples); ok && len(o.MissingShards) == 0 {
-		growth *= max(float64(o.Target), float64(o.Capacity.StoredBytes)/float64(max(1, sealedBytes)))
+		growth *= max(float64(o.Target), float64(o.Capacity.StoredBytes)/float64(max(1, total.SealedBytes)))
 		o.Capacity.GrowthBytesPerDay = &growth
 		if growth > 0 {
 			o.Capacity.DaysLeft = new(float64(o.Capacity.FreeBytes) / growth)

@@ -40,6 +40,7 @@ var errorStatuses = []struct {
 	{gateway.ErrOverloaded, http.StatusServiceUnavailable, "overloaded"},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{auth.ErrNotReady, http.StatusServiceUnavailable, "unavailable"},
+	{auth.ErrNoToken, http.StatusUnauthorized, "unauthorized"},
 	{auth.ErrInvalidCredential, http.StatusUnauthorized, "unauthorized"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "unavailable"},
 	{context.Canceled, http.StatusServiceUnavailable, "unavailable"},

@@ -199,9 +199,5 @@ func (h *Handler) authorizeRequest(request *http.Request, required permission) e
 }
 
 func (h *Handler) authenticateRequest(request *http.Request) (*auth.Credential, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, newError(http.StatusUnauthorized, "unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'")
-	}
-	return h.config.Keyring.VerifyToken(strings.TrimLeft(token, " "))
+	return h.config.Keyring.VerifyBearer(request.Header.Get("Authorization"))
 }

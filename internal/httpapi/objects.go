@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -36,10 +35,9 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 		header.Set("Etag", entityTag)
 		return h.writeHeader(current.exchange, http.StatusNotModified), nil
 	}
-	selected, status := httpheader.SelectResponseRange(request.Header, getEffectiveRange(request, entityTag), object.Size)
-	if status == http.StatusRequestedRangeNotSatisfiable {
-		header.Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
-		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the object has %d bytes", request.Header.Get("Range"), object.Size)
+	selected, status, err := current.selectRange(getEffectiveRange(request, entityTag), object.Size)
+	if err != nil {
+		return 0, err
 	}
 	var body io.WriterTo
 	if request.Method == http.MethodGet && selected.Length > 0 {
@@ -61,12 +59,7 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 	if body == nil {
 		return h.writeHeader(current.exchange, status), nil
 	}
-	current.writer.WriteHeader(status)
-	if _, err := body.WriteTo(h.newBodyWriter(current.exchange)); err != nil {
-		h.config.Logger.Debug("response body interrupted", "name", current.name, "error", err)
-		return statusClientClosedRequest, nil
-	}
-	return status, nil
+	return h.sendBody(current.exchange, status, body), nil
 }
 
 func setObjectHeaders(header http.Header, object client.Object) {

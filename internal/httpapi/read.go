@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 
@@ -41,12 +42,11 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 		h.setFileHeaders(header, entityTag, size)
 		return h.writeHeader(current, http.StatusOK), nil
 	}
-	selected, status := httpheader.SelectResponseRange(request.Header, rangeHeader, size)
-	switch status {
-	case http.StatusRequestedRangeNotSatisfiable:
-		header.Set("Content-Range", httpheader.FormatUnsatisfiedRange(size))
-		return 0, newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
-	case http.StatusPartialContent:
+	selected, status, err := current.selectRange(rangeHeader, size)
+	switch {
+	case err != nil:
+		return 0, err
+	case status == http.StatusPartialContent:
 		return h.sendContent(current, entityTag, selected, selected.FormatContentRange(size))
 	}
 	return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
@@ -71,13 +71,27 @@ func (h *Handler) sendContent(current exchange, entityTag string, selected httph
 	if content.Length == 0 {
 		return h.writeHeader(current, status), nil
 	}
+	return h.sendBody(current, status, content.Body), nil
+}
+
+// selectRange applies rangeHeader, which may be empty, to a file of size bytes. status is 200 or 206.
+func (e exchange) selectRange(rangeHeader string, size int64) (selected httpheader.Range, status int, err error) {
+	if selected, status = httpheader.SelectResponseRange(e.request.Header, rangeHeader, size); status == http.StatusRequestedRangeNotSatisfiable {
+		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(size))
+		err = newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
+	}
+	return selected, status, err
+}
+
+// sendBody starts a response, writes a body that is not empty, and returns the status to record.
+func (h *Handler) sendBody(current exchange, status int, body io.WriterTo) int {
 	current.writer.WriteHeader(status)
 	// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
-	if _, err := content.Body.WriteTo(h.newBodyWriter(current)); err != nil {
-		h.config.Logger.Debug("response body interrupted", "sha256", current.hashText, "error", err)
-		return statusClientClosedRequest, nil
+	if _, err := body.WriteTo(h.newBodyWriter(current)); err != nil {
+		h.config.Logger.Debug("response body interrupted", "path", current.request.URL.Path, "error", err)
+		return statusClientClosedRequest
 	}
-	return status, nil
+	return status
 }
 
 // setFileHeaders describes stored bytes so that no browser runs them as part of the gateway's origin.

@@ -22,40 +22,18 @@ func (h *Handler) serveStatus(current exchange) (int, error) {
 	return h.writeJSON(current, http.StatusOK, summarizeShards(shards)), nil
 }
 
-// summarizeShards adds up the shards' files. Each shard counts all peers, so the summary takes the lowest online
-// counts: those then hold for an upload to any shard.
 func summarizeShards(shards []*wire.ShardStatus) client.Status {
-	status := client.Status{FilesByReachableCopies: []int64{0}}
-	var countedCopies int64
-	for index, shard := range shards {
-		if index == 0 {
-			status.PeersOnline, status.ChurnGroupsOnline, status.ChurnGroupsAccepting = shard.PeersOnline, shard.ChurnGroupsOnline, shard.ChurnGroupsAccepting
-		}
-		status.PeersOnline = min(status.PeersOnline, shard.PeersOnline)
-		status.ChurnGroupsOnline = min(status.ChurnGroupsOnline, shard.ChurnGroupsOnline)
-		status.ChurnGroupsAccepting = min(status.ChurnGroupsAccepting, shard.ChurnGroupsAccepting)
-		status.PeersKnown = max(status.PeersKnown, shard.PeersKnown)
-		status.MaxCountedCopies = max(status.MaxCountedCopies, shard.MaxCountedCopies)
-		status.FileCount += shard.FileCount
-		status.StoredBytes += shard.GetFileBytes()
-		status.VolumeCount += shard.VolumeCount
-		status.RepairBytesTotal += shard.RepairBytesTotal
-		status.CompletionBytesTotal += shard.CompletionBytesTotal
-		status.WrittenBytesTotal += shard.WrittenBytesTotal
-		status.OverLimitFiles += shard.OverLimitFiles
-		status.ActiveTransfers += shard.ActiveTransfers
-		countedCopies += shard.CountedCopies
-		for copyCount, fileCount := range shard.FilesByReachableCopies {
-			if copyCount == len(status.FilesByReachableCopies) {
-				status.FilesByReachableCopies = append(status.FilesByReachableCopies, 0)
-			}
-			status.FilesByReachableCopies[copyCount] += fileCount
-		}
+	total := wire.SumShardStatuses(shards)
+	status := client.Status{
+		PeersOnline: total.PeersOnline, PeersKnown: total.PeersKnown,
+		ChurnGroupsOnline: total.ChurnGroupsOnline, ChurnGroupsAccepting: total.ChurnGroupsAccepting, AcceptingUploads: total.IsAcceptingUploads(),
+		FileCount: total.FileCount, StoredBytes: total.FileBytes, VolumeCount: total.VolumeCount,
+		RepairBytesTotal: total.RepairBytesTotal, CompletionBytesTotal: total.CompletionBytesTotal, WrittenBytesTotal: total.WrittenBytesTotal,
+		FilesByReachableCopies: total.FilesByReachableCopies, UnreachableFiles: total.FilesByReachableCopies[0],
+		MaxCountedCopies: total.MaxCountedCopies, OverLimitFiles: total.OverLimitFiles, ActiveTransfers: total.ActiveTransfers,
 	}
-	status.UnreachableFiles = status.FilesByReachableCopies[0]
-	status.AcceptingUploads = status.ChurnGroupsAccepting >= wire.AcknowledgementGroups
-	if status.FileCount > 0 {
-		status.MeanCountedCopies = float64(countedCopies) / float64(status.FileCount)
+	if total.FileCount > 0 {
+		status.MeanCountedCopies = float64(total.CountedCopies) / float64(total.FileCount)
 	}
 	return status
 }

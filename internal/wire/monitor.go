@@ -14,3 +14,41 @@ func SelectVolumesAtRisk(volumes []*VolumeAtRisk) []*VolumeAtRisk {
 	})
 	return volumes[:min(len(volumes), maxVolumesAtRisk)]
 }
+
+// SumShardStatuses adds up the shards' files. Each shard counts all peers, so the result has the lowest online counts:
+// those then hold for an upload to any shard. FilesByReachableCopies has at least one element.
+func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
+	total := &ShardStatus{FilesByReachableCopies: []int64{0}}
+	for index, shard := range shards {
+		if index == 0 {
+			total.PeersOnline, total.ChurnGroupsOnline, total.ChurnGroupsAccepting = shard.PeersOnline, shard.ChurnGroupsOnline, shard.ChurnGroupsAccepting
+		}
+		total.PeersOnline = min(total.PeersOnline, shard.PeersOnline)
+		total.ChurnGroupsOnline = min(total.ChurnGroupsOnline, shard.ChurnGroupsOnline)
+		total.ChurnGroupsAccepting = min(total.ChurnGroupsAccepting, shard.ChurnGroupsAccepting)
+		total.PeersKnown = max(total.PeersKnown, shard.PeersKnown)
+		total.MaxCountedCopies = max(total.MaxCountedCopies, shard.MaxCountedCopies)
+		total.FileCount += shard.FileCount
+		total.FileBytes += shard.FileBytes
+		total.SealedBytes += shard.SealedBytes
+		total.VolumeCount += shard.VolumeCount
+		total.CountedCopies += shard.CountedCopies
+		total.RepairBytesTotal += shard.RepairBytesTotal
+		total.CompletionBytesTotal += shard.CompletionBytesTotal
+		total.WrittenBytesTotal += shard.WrittenBytesTotal
+		total.OverLimitFiles += shard.OverLimitFiles
+		total.ActiveTransfers += shard.ActiveTransfers
+		for copyCount, fileCount := range shard.FilesByReachableCopies {
+			if copyCount == len(total.FilesByReachableCopies) {
+				total.FilesByReachableCopies = append(total.FilesByReachableCopies, 0)
+			}
+			total.FilesByReachableCopies[copyCount] += fileCount
+		}
+	}
+	return total
+}
+
+// IsAcceptingUploads reports whether enough churn groups have space for new files.
+func (s *ShardStatus) IsAcceptingUploads() bool {
+	return s.GetChurnGroupsAccepting() >= AcknowledgementGroups
+}
