@@ -7,6 +7,7 @@ package gatewayd
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -112,6 +113,11 @@ func Run(ctx context.Context, config Config) error {
 
 	fdtable.Reserve()
 	defer ballast.Reserve()()
+	return runDaemon(ctx, config, tlsConfig, linkListener, httpListener)
+}
+
+// runDaemon starts the components in order of dependency, serves, and stops them in reverse order.
+func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkListener, httpListener net.Listener) error {
 	authority := identity.NewAuthority(config.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
@@ -129,14 +135,7 @@ func Run(ctx context.Context, config Config) error {
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	var getCacheOwner func(key uint64) link.Caller
-	if config.PartitionCache && config.CacheBytes > 0 {
-		getCacheOwner = d.peers.GetOwnerGateway
-	}
-	files, err := gateway.New(gateway.Config{
-		Key: config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(config.DataDirectory, "spool"),
-		CacheBytes: config.CacheBytes, GetCacheOwner: getCacheOwner, MaxFileBytes: config.MaxFileBytes, Metrics: metrics, Logger: config.Logger,
-	})
+	files, err := d.startGateway(metrics)
 	if err != nil {
 		return err
 	}
@@ -159,6 +158,17 @@ func Run(ctx context.Context, config Config) error {
 		endpoints = append(endpoints, d.newEndpoint(d.newS3Handler(files, metrics), tlsConfig, s3Listener))
 	}
 	return d.serve(ctx, endpoints, linkListener)
+}
+
+func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
+	config := gateway.Config{
+		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
+		CacheBytes: d.config.CacheBytes, MaxFileBytes: d.config.MaxFileBytes, Metrics: metrics, Logger: d.config.Logger,
+	}
+	if d.config.PartitionCache && d.config.CacheBytes > 0 {
+		config.GetCacheOwner = d.peers.GetOwnerGateway
+	}
+	return gateway.New(config)
 }
 
 func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener net.Listener) error {

@@ -159,7 +159,11 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 		}
 		return d.enroll(ctx, config.Invitation, invitation)
 	}
+	return d.serveWithWorkers(ctx, config, invitation)
+}
 
+// serveWithWorkers calls serve while the background work runs. It returns nil once ctx ends.
+func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation *identity.Invitation) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	serveCtx, stop := context.WithCancelCause(ctx)
@@ -181,7 +185,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
-	err = d.serve(serveCtx, config.Invitation, invitation)
+	err := d.serve(serveCtx, config.Invitation, invitation)
 	switch {
 	case errors.Is(context.Cause(serveCtx), errLeft):
 		return errLeft

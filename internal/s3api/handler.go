@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -105,59 +104,6 @@ func (e *exchange) writeEmpty(status int) error {
 	return nil
 }
 
-type level uint8
-
-const (
-	levelService level = iota
-	levelBucket
-	levelObject
-)
-
-type operation struct {
-	name   string
-	level  level
-	method string
-	// subresource is a query parameter that the request must have, and parameters are the others that it may have.
-	subresource string
-	parameters  []string
-	// isCopy tells whether the request has x-amz-copy-source.
-	isCopy bool
-	serve  func(*exchange) error
-}
-
-func (h *Handler) listOperations() []operation {
-	const get, head, put, post, remove = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
-	readParameters := []string{"versionId", "partNumber"}
-	for parameter := range responseOverrides {
-		readParameters = append(readParameters, parameter)
-	}
-	listParameters := func(others ...string) []string { return append(others, "prefix", "delimiter", "encoding-type") }
-	return []operation{
-		{"GetObject", levelObject, get, "", readParameters, false, h.getObject},
-		{"HeadObject", levelObject, head, "", readParameters, false, h.getObject},
-		{"PutObject", levelObject, put, "", nil, false, h.putObject},
-		{"CopyObject", levelObject, put, "", nil, true, h.copyObject},
-		{"DeleteObject", levelObject, remove, "", []string{"versionId"}, false, h.deleteObject},
-		{"GetObjectTagging", levelObject, get, "tagging", []string{"versionId"}, false, h.getObjectTagging},
-		{"CreateMultipartUpload", levelObject, post, "uploads", nil, false, h.createUpload},
-		{"UploadPart", levelObject, put, "uploadId", []string{"partNumber"}, false, h.uploadPart},
-		{"UploadPartCopy", levelObject, put, "uploadId", []string{"partNumber"}, true, h.copyPart},
-		{"CompleteMultipartUpload", levelObject, post, "uploadId", nil, false, h.completeUpload},
-		{"AbortMultipartUpload", levelObject, remove, "uploadId", nil, false, h.abortUpload},
-		{"ListParts", levelObject, get, "uploadId", []string{"max-parts", "part-number-marker"}, false, h.listParts},
-		{"ListObjects", levelBucket, get, "", listParameters("marker", "max-keys"), false, h.listObjects},
-		{"ListObjectsV2", levelBucket, get, "list-type", listParameters("continuation-token", "start-after", "fetch-owner", "max-keys"), false, h.listObjects},
-		{"ListMultipartUploads", levelBucket, get, "uploads", listParameters("key-marker", "upload-id-marker", "max-uploads"), false, h.listUploads},
-		{"DeleteObjects", levelBucket, post, "delete", nil, false, h.deleteObjects},
-		{"CreateBucket", levelBucket, put, "", nil, false, h.createBucket},
-		{"HeadBucket", levelBucket, head, "", nil, false, h.headBucket},
-		{"DeleteBucket", levelBucket, remove, "", nil, false, h.deleteBucket},
-		{"GetBucketLocation", levelBucket, get, "location", nil, false, h.serveEmptyBucketSetting("LocationConstraint")},
-		{"GetBucketVersioning", levelBucket, get, "versioning", nil, false, h.serveEmptyBucketSetting("VersioningConfiguration")},
-		{"ListBuckets", levelService, get, "", []string{"prefix", "max-buckets", "continuation-token"}, false, h.listBuckets},
-	}
-}
-
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
@@ -221,72 +167,6 @@ func moveQueryToHeaders(query url.Values, header http.Header) {
 }
 
 func hasAmazonPrefix(name string) bool { return len(name) > 6 && strings.EqualFold(name[:6], "x-amz-") }
-
-func (h *Handler) findOperation(e *exchange) *operation {
-	requestLevel := levelService
-	if e.name.Key != "" {
-		requestLevel = levelObject
-	} else if e.name.Bucket != "" {
-		requestLevel = levelBucket
-	}
-	isCopy := e.request.Header["X-Amz-Copy-Source"] != nil
-	for index := range h.operations {
-		if candidate := &h.operations[index]; candidate.level == requestLevel && candidate.method == e.request.Method &&
-			candidate.isCopy == isCopy && candidate.acceptsQuery(e.query) {
-			return candidate
-		}
-	}
-	return nil
-}
-
-func (o *operation) acceptsQuery(query url.Values) bool {
-	for parameter := range query {
-		if parameter == "" || (parameter != o.subresource && !slices.Contains(o.parameters, parameter)) {
-			return false
-		}
-	}
-	return o.subresource == "" || query.Has(o.subresource)
-}
-
-func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != "null" {
-		return newError(codeInvalidArgument, "versionId is %.100q, but buckets have no versions", versionID)
-	}
-	return nil
-}
-
-// unsupportedHeaders lists prefixes of headers that ask for a missing feature, with the values that ask for nothing.
-var unsupportedHeaders = []struct {
-	prefix        string
-	defaultValues []string
-}{
-	{"X-Amz-Acl", []string{"private", "bucket-owner-full-control"}},
-	{"X-Amz-Grant-", nil},
-	{"X-Amz-Server-Side-Encryption-", nil},
-	{"X-Amz-Server-Side-Encryption", []string{"AES256"}},
-	{"X-Amz-Copy-Source-Server-Side-Encryption", nil},
-	{"X-Amz-Storage-Class", []string{"STANDARD"}},
-	{"X-Amz-Object-Lock-", nil},
-	{"X-Amz-Bucket-Object-Lock-Enabled", []string{"false"}},
-	{"X-Amz-Tagging", []string{"COPY", "REPLACE"}},
-	{"X-Amz-Website-Redirect-Location", nil},
-	{"X-Amz-Write-Offset-Bytes", nil},
-	{"X-Amz-Rename-Source", nil},
-	{"X-Amz-If-Match-", nil},
-	{"Content-Range", nil},
-}
-
-func checkHeaders(header http.Header) error {
-	for name, values := range header {
-		for _, entry := range unsupportedHeaders {
-			if strings.HasPrefix(name, entry.prefix) && values[0] != "" &&
-				!slices.ContainsFunc(entry.defaultValues, func(value string) bool { return strings.EqualFold(value, values[0]) }) {
-				return newError(codeNotImplemented, "the header %s with this value is not supported", name)
-			}
-		}
-	}
-	return nil
-}
 
 // parseCount returns a non-negative query parameter, or fallback if it is absent.
 func (e *exchange) parseCount(parameter string, fallback int) (int, error) {
