@@ -78,8 +78,7 @@ func (c *FileCipher) Seal(dst, plain []byte, firstChunk int64) []byte {
 }
 
 // Open verifies and decrypts one or more whole chunks, starting with firstChunk, and appends them to dst.
-// To decrypt in place, pass sealed[:0] as dst; no other overlap is allowed. After an error, the result is nil and
-// the spare capacity of dst is undefined.
+// The spare capacity of dst must not overlap sealed. After an error, the result is nil and that capacity is undefined.
 func (c *FileCipher) Open(dst, sealed []byte, firstChunk int64) ([]byte, error) {
 	size, err := ComputePlainSize(int64(len(sealed)))
 	if err != nil || !c.isWholeChunks(firstChunk, size) {
@@ -87,20 +86,12 @@ func (c *FileCipher) Open(dst, sealed []byte, firstChunk int64) ([]byte, error) 
 			ErrCorrupt, len(sealed), firstChunk, c.size)
 	}
 	dst = slices.Grow(dst, int(size))
-	inPlace := size > 0 && &dst[:len(dst)+1][len(dst)] == &sealed[0]
 	var nonce [nonceSize]byte
 	for index := firstChunk; len(sealed) > 0; index++ {
 		chunk := sealed[:min(len(sealed), SealedChunkSize)]
 		sealed = sealed[len(chunk):]
 		binary.BigEndian.PutUint64(nonce[4:], uint64(index))
-		if inPlace {
-			// GCM allows only an exact overlap, and each removed tag shifts the following chunks.
-			chunk, err = c.aead.Open(chunk[:0], nonce[:], chunk, nil)
-			dst = append(dst, chunk...)
-		} else {
-			dst, err = c.aead.Open(dst, nonce[:], chunk, nil)
-		}
-		if err != nil {
+		if dst, err = c.aead.Open(dst, nonce[:], chunk, nil); err != nil {
 			return nil, fmt.Errorf("%w: chunk %d has an incorrect authentication tag", ErrCorrupt, index)
 		}
 	}

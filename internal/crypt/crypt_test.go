@@ -54,10 +54,8 @@ func TestAnyChunkRangeRoundTrips(t *testing.T) {
 		if !bytes.Equal(cipher.Seal([]byte("x"), plain, first)[1:], sealed) {
 			t.Fatal("sealing a range differs from sealing the file")
 		}
-		for _, dst := range [][]byte{[]byte("prefix"), sealed[:0]} {
-			if opened, err := cipher.Open(dst, sealed, first); err != nil || !bytes.Equal(opened[len(dst):], plain) {
-				t.Fatalf("incorrect plaintext, error %v", err)
-			}
+		if opened, err := cipher.Open([]byte("x"), sealed, first); err != nil || !bytes.Equal(opened[1:], plain) {
+			t.Fatalf("incorrect plaintext, error %v", err)
 		}
 	})
 }

@@ -28,8 +28,8 @@ type readResult struct {
 }
 
 // readRecord decodes the current value of key into record, and reports whether the key exists.
-func (s *Store) readRecord(ctx context.Context, shard *shard, key []byte, record proto.Message) (bool, error) {
-	return shard.readValue(ctx, key).decodeInto(record)
+func (s *shard) readRecord(ctx context.Context, key []byte, record proto.Message) (bool, error) {
+	return s.readValue(ctx, key).decodeInto(record)
 }
 
 func (s *shard) readValue(ctx context.Context, key []byte) readResult {

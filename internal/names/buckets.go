@@ -49,7 +49,7 @@ func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.Buc
 		return nil, nil, err
 	}
 	record = &wire.BucketRecord{}
-	if _, err = s.readRecord(ctx, shards[0], wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record); err == nil && !isExisting(record) {
+	if _, err = shards[0].readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record); err == nil && !isExisting(record) {
 		s.knownBuckets.Delete(bucket)
 		err = fmt.Errorf("%w: %q", ErrNoBucket, bucket)
 	}
@@ -81,7 +81,7 @@ func (s *Store) CheckName(ctx context.Context, name Name) error {
 // explainAbsence returns absence if the bucket exists. An active copy in any shard proves that it does.
 func (s *Store) explainAbsence(ctx context.Context, shard *shard, bucket string, absence error) error {
 	record := &wire.BucketRecord{}
-	_, err := s.readRecord(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
+	_, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
 	if err == nil && record.State != wire.BucketRecord_STATE_ACTIVE {
 		_, _, err = s.readBucket(ctx, bucket)
 	}

@@ -59,7 +59,7 @@ func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Up
 		return nil, err
 	}
 	upload := &Upload{}
-	found, err := s.readRecord(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID), upload)
+	found, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID), upload)
 	if err == nil && !found {
 		err = s.explainAbsence(ctx, shard, name.Bucket, newNoUploadError(name, uploadID))
 	}
