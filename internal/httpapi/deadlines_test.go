@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // testTimeout only bounds a failing test.
@@ -20,7 +22,7 @@ const testTimeout = time.Minute
 // sendHead opens a connection and writes a request's head.
 func (s testServer) sendHead(method, path, token string, contentLength int64) net.Conn {
 	s.t.Helper()
-	connection, err := net.Dial("tcp", s.address)
+	connection, err := testutil.DialListener(s.t.Context(), s.listener)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -74,21 +76,25 @@ func TestStalledDownloadReleasesContent(t *testing.T) {
 }
 
 func TestSlowStoreIsNotAStall(t *testing.T) {
-	const stallTimeout = time.Second
-	backend := &memoryBackend{AfterReceive: func(ctx context.Context) error {
-		time.Sleep(stallTimeout * 3 / 2)
-		return ctx.Err()
-	}}
-	startServer(t, Config{Backend: backend, StallTimeout: stallTimeout}).send("PUT", filesPath, "content", 201)
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout = time.Second
+		backend := &memoryBackend{AfterReceive: func(ctx context.Context) error {
+			time.Sleep(stallTimeout * 3 / 2)
+			return ctx.Err()
+		}}
+		startServerOn(t, testutil.NewPipeListener(), Config{Backend: backend, StallTimeout: stallTimeout}).send("PUT", filesPath, "content", 201)
+	})
 }
 
 func TestProgressResetsUploadTimeout(t *testing.T) {
-	const stallTimeout, partCount = time.Second, 15
-	server := startServer(t, Config{Backend: &memoryBackend{}, StallTimeout: stallTimeout})
-	connection := server.sendHead("PUT", filesPath, writerToken, partCount*httpbody.MinProgressBytes)
-	for range partCount {
-		time.Sleep(stallTimeout / 10)
-		fmt.Fprint(connection, strings.Repeat("x", httpbody.MinProgressBytes))
-	}
-	expectStatus(t, connection, 201)
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout, partCount = time.Second, 15
+		server := startServerOn(t, testutil.NewPipeListener(), Config{Backend: &memoryBackend{}, StallTimeout: stallTimeout})
+		connection := server.sendHead("PUT", filesPath, writerToken, partCount*httpbody.MinProgressBytes)
+		for range partCount {
+			time.Sleep(stallTimeout / 10)
+			fmt.Fprint(connection, strings.Repeat("x", httpbody.MinProgressBytes))
+		}
+		expectStatus(t, connection, 201)
+	})
 }

@@ -129,22 +129,30 @@ func newTestHandler(config Config) *Handler {
 }
 
 type testServer struct {
-	address, url string
-	client       *http.Client
-	t            *testing.T
+	listener net.Listener
+	url      string
+	client   *http.Client
+	t        *testing.T
 }
 
 func startServer(t *testing.T, config Config) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
-	server, httpClient := httpserver.New(httpserver.Config{Handler: newTestHandler(config)}), &http.Client{Transport: &http.Transport{}}
+	return startServerOn(t, listener, config)
+}
+
+func startServerOn(t *testing.T, listener net.Listener, config Config) testServer {
+	server := httpserver.New(httpserver.Config{Handler: newTestHandler(config)})
+	httpClient := &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return testutil.DialListener(ctx, listener) },
+	}}
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
 		httpClient.CloseIdleConnections()
 		testutil.RequireNoError(t, errors.Join(server.Shutdown(context.Background()), <-served))
 	})
-	return testServer{listener.Addr().String(), "http://" + listener.Addr().String(), httpClient, t}
+	return testServer{listener, "http://" + listener.Addr().String(), httpClient, t}
 }
 
 type testResponse struct {

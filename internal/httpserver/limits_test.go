@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/testutil"
@@ -61,17 +62,19 @@ func TestIncompleteHeaderTimesOut(t *testing.T) {
 }
 
 func TestIdleTimeoutDoesNotLimitRequests(t *testing.T) {
-	const idleTimeout = time.Second
-	handler := newHandler(func(writer http.ResponseWriter, request *http.Request) {
-		time.Sleep(idleTimeout * 3 / 2)
-		fmt.Fprint(writer, request.Context().Err())
+	synctest.Test(t, func(t *testing.T) {
+		const idleTimeout = time.Second
+		handler := newHandler(func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(idleTimeout * 3 / 2)
+			fmt.Fprint(writer, request.Context().Err())
+		})
+		conn := startServerOn(t, testutil.NewPipeListener(), Config{Handler: handler, HeaderTimeout: time.Hour, IdleTimeout: idleTimeout}, false).dialReadLoop()
+		conn.sendRead("/special")
+		if _, body := conn.receive("GET", 200); string(body) != "<nil>" {
+			t.Errorf("the request's context ended with %s", body)
+		}
+		conn.expectEnd()
 	})
-	conn := startServer(t, Config{Handler: handler, HeaderTimeout: time.Hour, IdleTimeout: idleTimeout}, false).dialReadLoop()
-	conn.sendRead("/special")
-	if _, body := conn.receive("GET", 200); string(body) != "<nil>" {
-		t.Errorf("the request's context ended with %s", body)
-	}
-	conn.expectEnd()
 }
 
 func TestDisconnectCancelsRequest(t *testing.T) {

@@ -31,8 +31,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type testServer struct {
 	*Server
-	t       testing.TB
-	address string
+	t        testing.TB
+	listener net.Listener
 	// clientTLS is nil for plain HTTP.
 	clientTLS *tls.Config
 }
@@ -40,7 +40,11 @@ type testServer struct {
 func startServer(t testing.TB, config Config, isSecure bool) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
-	server := testServer{t: t, address: listener.Addr().String()}
+	return startServerOn(t, listener, config, isSecure)
+}
+
+func startServerOn(t testing.TB, listener net.Listener, config Config, isSecure bool) testServer {
+	server := testServer{t: t, listener: listener}
 	if isSecure {
 		source := httptest.NewTLSServer(nil)
 		source.Close()
@@ -65,7 +69,7 @@ type testConn struct {
 }
 
 func (s testServer) dial() testConn {
-	conn, err := net.Dial("tcp", s.address)
+	conn, err := testutil.DialListener(s.t.Context(), s.listener)
 	testutil.RequireNoError(s.t, err)
 	if s.clientTLS != nil {
 		conn = tls.Client(conn, &tls.Config{RootCAs: s.clientTLS.RootCAs, ServerName: "example.com"})
@@ -215,8 +219,8 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 	server, reference := startServer(f, Config{Handler: handler}, false), httptest.NewServer(handler)
 	f.Cleanup(reference.Close)
 	f.Fuzz(func(t *testing.T, input string) {
-		listAnswers := func(address string) (answers []string) {
-			conn := testServer{t: t, address: address}.dial()
+		listAnswers := func(listener net.Listener) (answers []string) {
+			conn := testServer{t: t, listener: listener}.dial()
 			fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: test\r\n\r\n"+input[:min(len(input), 2000)])
 			_ = conn.Conn.(*net.TCPConn).CloseWrite()
 			output, _ := io.ReadAll(conn)
@@ -227,7 +231,7 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 			}
 			return answers
 		}
-		if actual, expected := listAnswers(server.address), listAnswers(reference.Listener.Addr().String()); fmt.Sprint(actual) != fmt.Sprint(expected) {
+		if actual, expected := listAnswers(server.listener), listAnswers(reference.Listener); fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("answers are %q; expected %q", actual, expected)
 		}
 	})
@@ -237,7 +241,7 @@ func TestHTTP2IsNegotiated(t *testing.T) {
 	server := startServer(t, Config{Handler: http.HandlerFunc(serveContent)}, true)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: server.clientTLS, ForceAttemptHTTP2: true}}
 	defer client.CloseIdleConnections()
-	response, err := client.Get("https://" + server.address + "/?size=100000")
+	response, err := client.Get("https://" + server.listener.Addr().String() + "/?size=100000")
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	if body, err := io.ReadAll(response.Body); err != nil || response.ProtoMajor != 2 || !bytes.Equal(body, makeContent(100000)) {
