@@ -310,9 +310,7 @@ func (p *pack) allocateExtents(writes ...*write) error {
 
 // finishWrite commits a file whose parts have all arrived.
 func (p *pack) finishWrite(w *write) error {
-	p.mu.Lock()
-	target, placement := w.target, p.placement
-	p.mu.Unlock()
+	target := p.getTarget(w)
 	stored, hasStored := p.findStoredCopy(target)
 	var buffer []byte
 	for offset := int64(0); offset < target.size; offset += wire.PartSize {
@@ -323,7 +321,7 @@ func (p *pack) finishWrite(w *write) error {
 			return link.Errorf(link.CodeFenced, "generation %d of file %s was removed or superseded", target.generation, target.fileID)
 		}
 		if target.offset == 0 {
-			return p.confirmStoredCopy(stored, target.placement, placement)
+			return p.confirmStoredCopy(stored, target.placement)
 		}
 		length := int(min(wire.PartSize, target.size-offset))
 		buffer = slices.Grow(buffer[:0], length)[:length]
@@ -341,8 +339,8 @@ func (p *pack) finishWrite(w *write) error {
 }
 
 // confirmStoredCopy acknowledges a file whose parts all equalled the stored copy's.
-func (p *pack) confirmStoredCopy(stored record, placement, packPlacement uint32) error {
-	if stored.kind == kindDamaged || placement > packPlacement {
+func (p *pack) confirmStoredCopy(stored record, placement uint32) error {
+	if stored.kind == kindDamaged || placement > stored.placement {
 		stored.kind, stored.placement = kindVerified, placement
 		return p.commitRecords(stored)
 	}

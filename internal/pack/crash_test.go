@@ -14,6 +14,12 @@ import (
 type fileState struct {
 	generation uint64
 	isRemoved  bool
+	// placement is the highest one that wrote the copy or removed it as surplus. It is 0 for a deleted file.
+	placement uint32
+}
+
+func (s fileState) supersedes(generation uint64, placement uint32) bool {
+	return generation < s.generation || generation == s.generation && s.isRemoved && (s.placement == 0 || placement <= s.placement)
 }
 
 // model is the expected state of one volume. Placements and generations start at 1.
@@ -23,8 +29,14 @@ type model struct {
 }
 
 func (m *model) isFenced(number int, generation uint64, placement uint32) bool {
-	state := m.files[number]
-	return placement <= m.droppedPlacement || generation < state.generation || generation == state.generation && state.isRemoved
+	return placement <= m.droppedPlacement || m.files[number].supersedes(generation, placement)
+}
+
+func (m *model) addCopy(number int, generation uint64, placement uint32) {
+	if state := m.files[number]; state.generation == generation {
+		placement = max(placement, state.placement)
+	}
+	m.files[number] = fileState{generation, false, placement}
 }
 
 func (m *model) hasData() bool {
@@ -86,9 +98,12 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 	number := rapid.IntRange(0, len(contents)-1).Draw(t, "file")
 	file := contents[number]
 	file.generation = uint64(step/3 + rapid.IntRange(1, 3).Draw(t, "generation"))
+	if current := m.files[number].generation; current != 0 && rapid.Bool().Draw(t, "same generation") {
+		file.generation = current
+	}
 	placement := max(1, m.droppedPlacement+uint32(rapid.IntRange(0, 3).Draw(t, "placement")))
 	f.placement = placement
-	switch rapid.SampledFrom([]string{"append", "append", "append", "remove", "activate", "drop", "maintain"}).Draw(t, "request") {
+	switch rapid.SampledFrom([]string{"append", "append", "append", "remove", "remove surplus", "activate", "drop", "maintain"}).Draw(t, "request") {
 	case "append":
 		request := func() error { return f.appendFile(file) }
 		if len(file.data) <= wire.PartSize && rapid.Bool().Draw(t, "as a batch") {
@@ -97,13 +112,20 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 		if m.isFenced(number, file.generation, placement) {
 			return request, link.CodeFenced
 		}
-		m.files[number], m.placement = fileState{file.generation, false}, max(m.placement, placement)
+		m.addCopy(number, file.generation, placement)
+		m.placement = max(m.placement, placement)
 		return request, link.CodeOK
 	case "remove":
 		if file.generation >= m.files[number].generation {
-			m.files[number] = fileState{file.generation, true}
+			m.files[number] = fileState{file.generation, true, 0}
 		}
 		return func() error { return f.removeFile(file) }, link.CodeOK
+	case "remove surplus":
+		state := m.files[number]
+		if !state.supersedes(file.generation, placement) && (file.generation > state.generation || placement >= state.placement) {
+			m.files[number] = fileState{file.generation, true, placement}
+		}
+		return func() error { return f.removeSurplusCopy(file) }, link.CodeOK
 	case "activate":
 		request := func() error { _, err := f.Activate(testVolume, placement); return err }
 		if placement <= m.droppedPlacement {
@@ -112,7 +134,7 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 		if !m.isFenced(number, file.generation, placement) {
 			f.stageFiles(placement, file)
 			observeState(f, contents, model{maps.Clone(m.files), m.placement, m.droppedPlacement}, *m)
-			m.files[number] = fileState{file.generation, false}
+			m.addCopy(number, file.generation, placement)
 		}
 		if m.hasData() {
 			m.placement = max(m.placement, placement)
@@ -137,7 +159,7 @@ func observeState(f *fixture, contents []testFile, before, after model) model {
 	var generations []uint64
 	for number, file := range contents {
 		entry := p.findEntry(file.id)
-		state := fileState{entry.generation, entry.kind == kindRemoved}
+		state := fileState{entry.generation, entry.kind == kindRemoved, entry.placement}
 		f.expectTrue(state == before.files[number] || state == after.files[number],
 			"file %d is %v; expected %v or %v", number, state, before.files[number], after.files[number])
 		if state.generation != 0 {

@@ -35,7 +35,7 @@ func mergeRecord(entry, r record) (record, bool) {
 		if !hasExtent(entry) || entry.generation != r.generation || entry.offset != r.offset {
 			return entry, false
 		}
-		entry.kind = kindCopy
+		entry.kind, entry.placement = kindCopy, max(entry.placement, r.placement)
 		if r.kind == kindDamaged {
 			entry.kind = kindDamaged
 		}
@@ -90,7 +90,9 @@ func mergeRecords(records []record) []record {
 }
 
 func (x *index) applyFences(r record) {
-	x.placement = max(x.placement, r.placement)
+	if r.kind != kindRemoved { // Tombstones outlive the drop that resets the placement.
+		x.placement = max(x.placement, r.placement)
+	}
 	if r.kind == kindDrop {
 		x.entries, x.placement = slices.DeleteFunc(x.entries, hasExtent), 0
 	}

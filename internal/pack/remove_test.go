@@ -52,3 +52,15 @@ func TestHigherPlacementRestoresSurplusCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedAppendProtectsCopyFromLowerSurplusRemoval(t *testing.T) {
+	f, first, second := newFixture(t), makeFile(1, 1, 100), makeFile(2, 2, 100)
+	f.storeFiles(first, second)
+	f.placement = 2
+	f.storeFiles(first, second)
+	f.losePower(1)
+	f.placement = 1
+	f.expectCode(f.removeSurplusCopy(first), link.CodeOK)
+	f.expectCode(f.removeSurplusCopy(second), link.CodeOK)
+	f.expectFiles(first, second)
+}
