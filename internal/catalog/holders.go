@@ -51,7 +51,8 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
 		holder.State = HolderActive
 	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
-		// An upload may have come to rely on an active holder since the decision. None relies on an expired one.
+		// An upload may have come to rely on an active holder since the decision. An expired one receives no
+		// writes, and is dropped only after its files were verified on other holders.
 		isCurrent := holder.State == HolderExpired || volume.Version == command.ExpectedVersion
 		isAllowed = holder.HasCopies() && isCurrent && isRedundant(volume, &holder)
 		holder.Dropping, holder.Owed = true, ""

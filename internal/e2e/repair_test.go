@@ -77,6 +77,24 @@ func TestReturningExpiredHolderIsDroppedOnlyOverLimit(t *testing.T) {
 	cluster.require(cluster.checkRead(file))
 }
 
+func TestRejoiningHolderConfirmsRepeatedUpload(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Settings.Target, options.Settings.Spare, options.Settings.DepartureTimeoutMs = 3, 0, 2000
+		// The first peer is the only one in its churn group, and the last shares the second one's.
+		options.Peers = localcluster.GeneratePeers(4)
+		second, last := options.Peers[1].Spec, options.Peers[3].Spec
+		last.TimeZoneMinutes, last.Network = second.TimeZoneMinutes, second.Network
+	})
+	file, returning := cluster.upload(makeContent(100_000)), cluster.options.Peers[0].Spec.Name
+	cluster.forNodes(cluster.KillNode, returning)
+	cluster.waitForDiskCopies(file, 4)
+	cluster.forNodes(cluster.StartNode, returning)
+	cluster.waitForHolders(file, "rejoining", 1)
+	cluster.upload(file.content)
+	cluster.waitForHolders(file, "rejoining", 1)
+	cluster.require(cluster.checkRead(file))
+}
+
 func TestWipedHoldersStopCounting(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 4 })
 	file := cluster.upload(makeContent(100_000))

@@ -51,6 +51,10 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			if !isTransferring {
 				plan.orders = append(plan.orders, cleanupStep{m.fenceTransfer, holder})
 			}
+		case m.getAssessedClass(holder).includes(classExpirable):
+			if volume.CountSlots()+countRejoining(volume, m.getAssessedClass) > m.Settings.GetCopyLimit() {
+				plan.orders = append(plan.orders, cleanupStep{m.expireHolder, holder})
+			}
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
 				plan.orders, hasTooManyHolders = append(plan.orders, cleanupStep{m.forgetHolder, holder}), false

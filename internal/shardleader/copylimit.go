@@ -72,10 +72,9 @@ func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder, fi
 }
 
 // freeSlots expires holders until a volume has slotCount free slots, and fails with link.CodeFull if it has none.
-// Expiry is committed only here, when its slot is needed, so most peers that return after the departure timeout still
+// Expiry is committed only when a slot is needed, so most peers that return after the departure timeout still
 // have their slots and nothing to reconcile.
 func (l *Leader) freeSlots(ctx context.Context, volumeID uint64, slotCount int) error {
-	timeout := l.Settings.GetDepartureTimeout()
 	for {
 		volume := l.Shard.GetVolume(volumeID)
 		freeCount := l.Settings.GetCopyLimit() - volume.CountSlots()
@@ -83,8 +82,7 @@ func (l *Leader) freeSlots(ctx context.Context, volumeID uint64, slotCount int) 
 			return nil
 		}
 		index := slices.IndexFunc(volume.Holders, func(holder catalog.Holder) bool {
-			return l.getClass(&holder).includes(classExpirable) &&
-				l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout)) == nil
+			return l.getClass(&holder).includes(classExpirable) && l.confirmExpiry(ctx, &holder) == nil
 		})
 		switch {
 		case index < 0 && freeCount > 0:
@@ -96,6 +94,20 @@ func (l *Leader) freeSlots(ctx context.Context, volumeID uint64, slotCount int) 
 			return err
 		}
 	}
+}
+
+// confirmExpiry fails if a gateway has seen a holder's peer within the departure timeout.
+func (l *Leader) confirmExpiry(ctx context.Context, holder *catalog.Holder) error {
+	timeout := l.Settings.GetDepartureTimeout()
+	return l.Network.ConfirmAbsence(ctx, holder.PeerID, l.Roster.ConvertToRealTime(timeout, timeout))
+}
+
+// expireHolder frees the slot of an expired peer, which listUnwritableFiles would count as a copy.
+func (l *Leader) expireHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	if err := l.confirmExpiry(ctx, holder); err != nil {
+		return err
+	}
+	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE)
 }
 
 // hasRejoiningCopy reports whether a rejoining holder has yet to remove a deleted file. The content then stays in its

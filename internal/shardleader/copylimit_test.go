@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
@@ -47,12 +49,24 @@ func (s *simulation) setRefusesWrites(refusesWrites bool, peerIDs ...uint64) {
 	s.editPeers(func(peer *mockPeer) { peer.refusesWrites = refusesWrites }, peerIDs...)
 }
 
+// listHolders returns the holders of a file's volume that have a state, in slot order.
+func (s *simulation) listHolders(file *simulatedFile, state catalog.HolderState) (peerIDs []uint64) {
+	for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
+		if holder.State == state {
+			peerIDs = append(peerIDs, holder.PeerID)
+		}
+	}
+	return peerIDs
+}
+
 // rejoinedFile is a file of a volume whose three slots are taken, and that a rejoining holder keeps.
 type rejoinedFile struct {
 	*simulatedFile
 	rejoining uint64
-	// The active holders that have the file, and those that lack it.
-	complete, lacking []uint64
+	// The active holders that lack the file have earlier slots than those that have it. Both are in slot order.
+	lacking, complete []uint64
+	// otherFiles are on the active holders only.
+	otherFiles []*simulatedFile
 }
 
 // runWithRejoinedFile runs a test at a copy limit of 3. The lacking holders refuse writes when it starts.
@@ -60,11 +74,11 @@ func runWithRejoinedFile(t *testing.T, lackingCount int, run func(*simulation, r
 	t.Helper()
 	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
 		files := s.uploadFiles(3, smallFileSize)
-		file := rejoinedFile{simulatedFile: files[0], rejoining: s.listReadableCopies(files[0])[0]}
+		file := rejoinedFile{simulatedFile: files[0], otherFiles: files[1:], rejoining: s.listReadableCopies(files[0])[0]}
 		s.setOnline(false, s.listGroup(int(file.rejoining-1)%12)...)
 		time.Sleep(4 * policyDay)
 		s.requireReadable(3, files...)
-		active := s.listReadableCopies(files[0])
+		active := s.listHolders(files[0], catalog.HolderActive)
 		file.lacking, file.complete = active[:lackingCount], active[lackingCount:]
 		s.setRefusesWrites(true, file.lacking...)
 		s.loseFile(true, files[0], file.lacking...)
@@ -110,6 +124,90 @@ func TestOnlyCopyOnRejoiningHolderIsRepairedUpToLimit(t *testing.T) {
 		s.setRefusesWrites(false, file.lacking...)
 		time.Sleep(3 * policyDay)
 		s.requireReadable(3, file.simulatedFile)
+	})
+}
+
+func TestUnwritableFileDoesNotBlockRepairOfOthers(t *testing.T) {
+	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
+		// The limit permits only the first slot to take the file, and that one keeps refusing.
+		s.setRefusesWrites(false, file.lacking[1])
+		s.loseFile(true, file.otherFiles[0], file.lacking[1])
+		time.Sleep(2 * policyDay)
+		s.requireReadable(3, file.otherFiles...)
+	})
+}
+
+func TestSlotOfExpiredPeerDoesNotBlockRepair(t *testing.T) {
+	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
+		s.setRefusesWrites(false, file.lacking[1])
+		s.setOnline(false, file.lacking[0])
+		time.Sleep(3*policyDay - policyHour)
+		s.setOnline(false, file.rejoining)
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.lacking[1], file.complete[0])
+	})
+}
+
+func TestTransferIsNotActivatedAfterHolderRejoins(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.setOnline(false, holders[0])
+		time.Sleep(3*policyDay - policyHour)
+		// The file stays below floor after the return, so the transfer is not cancelled.
+		s.setOnline(false, holders[1])
+		for deadline := time.Now().Add(policyDay); len(s.listHolders(file, catalog.HolderStaged)) == 0; time.Sleep(mockBatchTime / 10) {
+			if time.Now().After(deadline) {
+				s.t.Fatal("no transfer started after the first holder expired")
+			}
+		}
+		s.setOnline(true, holders[0])
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file, holders...)
+		if copiedBytes := s.getCopiedBytes(); copiedBytes != smallFileSize {
+			s.t.Fatalf("%d bytes were copied; expected one staged file of %d", copiedBytes, smallFileSize)
+		}
+	})
+}
+
+func TestOwedCopyCountsRejoiningCopy(t *testing.T) {
+	runSimulation(t, layout{24, 12, 4, 0}, func(s *simulation) {
+		file, err := s.storeFile(nil, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(file))
+		holders := s.listHolders(file, catalog.HolderActive)
+		rejoining := holders[0]
+		owed := slices.DeleteFunc(holders, func(peerID uint64) bool { return slices.Contains(s.listDiskCopies(file), peerID) })[0]
+		s.setOnline(false, rejoining)
+		time.Sleep(completionDelay / 2)
+		s.setOnline(false, owed)
+		time.Sleep(4 * policyDay)
+		copies := s.listDiskCopies(file)
+		if holder := s.group.shard.GetVolume(file.volumeID).FindPeer(owed); len(copies) != 4 || holder.Owed.IsEmpty() {
+			s.t.Fatalf("copies are on %v and the other holder is %+v; expected 4 copies and an owed one", copies, holder)
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, rejoining)
+		s.setOnline(true, rejoining, owed)
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file, copies...)
+	})
+}
+
+func TestReleaseCopiesOnlyToWritableSlots(t *testing.T) {
+	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
+		var waitReasons []string
+		s.editPeers(func(peer *mockPeer) {
+			peer.onReleasePoll = func(waitReason string) { waitReasons = append(waitReasons, waitReason) }
+		}, file.complete[0])
+		time.Sleep(3 * policyDay)
+		s.withLock(func() {
+			if text := strings.Join(slices.Compact(waitReasons), "; "); !strings.Contains(text, "destination failed") || strings.Contains(text, "copy limit") {
+				s.t.Errorf("the release waited for %q; expected only the refusals of peer %d", text, file.lacking[0])
+			}
+		})
+		s.setRefusesWrites(false, file.lacking...)
+		time.Sleep(2 * policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.lacking[0], file.complete[0])
 	})
 }
 

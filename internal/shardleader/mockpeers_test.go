@@ -40,6 +40,8 @@ type mockPeer struct {
 	// blockedMethods are never answered. blocksCopies does the same to batches whose first source is this peer.
 	blockedMethods []uint16
 	blocksCopies   bool
+	// onReleasePoll, if not nil, makes the peer ask for the release of all volumes.
+	onReleasePoll func(waitReason string)
 }
 
 func (p *mockPeer) getPack(volumeID uint64) *mockPack {
@@ -134,7 +136,7 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 	case peer.isOnline:
 		return presence.Online, &wire.PeerPresence{
 			PeerId: peerID, Online: true, BootId: 1, ConnectionId: peer.connectionID, Spec: peer.spec,
-			Health: &wire.PeerHealth{Serving: true, Accepting: true, InventoryVersion: peer.inventoryVersion},
+			Health: &wire.PeerHealth{Serving: true, Accepting: peer.onReleasePoll == nil, Releasing: peer.onReleasePoll != nil, InventoryVersion: peer.inventoryVersion},
 		}
 	}
 	return presence.Offline, nil
@@ -234,6 +236,12 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		n.addCopies(peer, request.VolumeId, pack.staged)
 		pack.staged = ""
 		return &wire.VolumeInventory{Generations: []byte(pack.files)}, nil
+	})
+	wire.PollReleases.Handle(mux, func(_ context.Context, request *wire.PollReleasesRequest) (*wire.PollReleasesResponse, error) {
+		if peer.onReleasePoll != nil {
+			peer.onReleasePoll(request.WaitReason)
+		}
+		return &wire.PollReleasesResponse{AllVolumes: peer.onReleasePoll != nil}, nil
 	})
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
 		peer.getPack(request.VolumeId).staged = ""

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -115,12 +116,40 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 	m.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))
 }
 
-// describeVolume presents a volume to the policy as its least-replicated file.
+// listReceivableFiles returns the files that a holder lacks and that a repair may write to it now.
+func (m *maintenance) listReceivableFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
+	if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[holder.PeerID]) {
+		return ""
+	}
+	return holder.Missing.Subtract(m.listUnwritableFiles(state.volume, holder.Placement, m.getAssessedClass))
+}
+
+// listRepairableFiles returns the files below floor that a new holder or an existing one could take.
+func (m *maintenance) listRepairableFiles(state *volumeState) (files seqset.Set) {
+	countedHolderCount := 0
+	for index := range state.volume.Holders {
+		holder := &state.volume.Holders[index]
+		class := m.getAssessedClass(holder)
+		if class.includes(classCounted) {
+			countedHolderCount++
+		}
+		if class.includes(classReachable) && m.peers[holder.PeerID].Accepting && !holder.Missing.IsEmpty() {
+			files = files.Union(m.listReceivableFiles(state, holder))
+		}
+	}
+	if countedHolderCount < m.Settings.GetCopyLimit() {
+		return state.work.belowFloor
+	}
+	return files.Intersect(state.work.belowFloor)
+}
+
+// describeVolume presents a volume to the policy as its least-replicated file. Files without a destination come last,
+// so that they do not keep the others from being repaired.
 func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
-	volume, files := state.volume, state.work.belowFloor
+	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
 	result := policy.Volume{
 		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
-		Bytes: estimateBytes(volume, files),
+		Bytes: estimateBytes(volume, state.work.belowFloor),
 	}
 	var weakest uint64
 	for count := 1; weakest == 0; count++ {
@@ -136,8 +165,7 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 			continue
 		}
 		result.PartialHolders = append(result.PartialHolders, peer.Index)
-		if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[peer.ID]) ||
-			m.listUnwritableFiles(volume, holder.Placement, m.getAssessedClass).Contains(weakest) {
+		if !m.listReceivableFiles(state, &holder).Contains(weakest) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
