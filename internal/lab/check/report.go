@@ -67,6 +67,11 @@ func (r *Report) merge(other *Report) {
 	}
 }
 
+// hasConverged reports whether the rules that read only the last audit hold.
+func (r *Report) hasConverged() bool {
+	return r.Violations[RuleConvergence]+r.Violations[RulePhantomCopy] == 0
+}
+
 // Err returns an error if a rule was broken.
 func (r *Report) Err() error {
 	if r.ViolationCount == 0 {

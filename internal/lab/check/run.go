@@ -177,25 +177,39 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	if err != nil {
 		return nil, err
 	}
+	report, err := t.auditUntilConverged(ctx, historyDirectory, faultsEnd, workload.Audit)
+	if err == nil && report.hasConverged() {
+		// An upload heals its file, so it would hide from the first audits what the cluster failed to heal by itself.
+		pending := workload.files
+		report, err = t.auditUntilConverged(ctx, historyDirectory, getTime(), func(ctx context.Context) {
+			pending = workload.uploadFiles(ctx, pending)
+			workload.Audit(ctx)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	report.Scenarios = scenarios
+	return report, nil
+}
+
+// auditUntilConverged repeats the audit until it passes or the convergence timeout, counted from start, has elapsed.
+func (t *testbed) auditUntilConverged(ctx context.Context, historyDirectory string, start Time, audit func(context.Context)) (*Report, error) {
 	for {
-		if err := t.restartCrashedNodes(ctx, faultsEnd); err != nil {
+		if err := t.restartCrashedNodes(ctx, start); err != nil {
 			return nil, err
 		}
-		isLastAudit := getTime() > faultsEnd+t.options.ConvergenceTimeout
-		report, err := t.auditAndVerify(ctx, workload, historyDirectory)
-		if err != nil {
-			return nil, err
-		}
-		if isLastAudit || report.Violations[RuleConvergence]+report.Violations[RulePhantomCopy] == 0 {
-			report.Scenarios = scenarios
-			return report, nil
+		isLastAudit := getTime() > start+t.options.ConvergenceTimeout
+		audit(ctx)
+		report, err := t.sampleAndVerify(ctx, historyDirectory)
+		if err != nil || isLastAudit || report.hasConverged() {
+			return report, err
 		}
 		syncutil.Sleep(ctx, 3*time.Second)
 	}
 }
 
-func (t *testbed) auditAndVerify(ctx context.Context, workload *Workload, historyDirectory string) (*Report, error) {
-	workload.Audit(ctx)
+func (t *testbed) sampleAndVerify(ctx context.Context, historyDirectory string) (*Report, error) {
 	for _, sampler := range t.samplers {
 		if err := sampler.takeSample(); err != nil {
 			return nil, err

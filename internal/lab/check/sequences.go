@@ -33,12 +33,16 @@ func newInjection(random *rand.Rand, fault Fault, delay, duration time.Duration)
 	return injection{Fault: fault, delay: delay, duration: duration, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 }
 
-// planLinkFault blocks one gateway's links to the peers or to one other gateway. Two thirds of the peers are down
+// planLinkFault blocks one gateway's links to some peers or to one other gateway. Two thirds of the peers are down
 // meanwhile, so many files have one holder, and that has one route.
 func (t *testbed) planLinkFault(random *rand.Rand, selected scenario) (sequence []injection) {
-	peers, gateways := drawNodes(random, t.peers, len(t.peers)), drawNodes(random, t.gateways, 2)
+	peers, gateways := drawNodes(random, t.peers, len(t.peers)), []string{t.gateways[uncachedGatewayIndex], t.gateways[0]}
+	if random.IntN(3) == 0 {
+		// The gateway without a cache sends the most reads to peers. Here the fault hits its relay instead.
+		slices.Reverse(gateways)
+	}
 	running, stopped := peers[:len(peers)/3], peers[len(peers)/3:]
-	fault := Fault{Kind: selected.kind, Nodes: gateways[:1], Others: running}
+	fault := Fault{Kind: selected.kind, Nodes: gateways[:1], Others: running[random.IntN(3):]}
 	if selected.target == targetGatewayLink || selected.target == targetAfterPartition && random.IntN(3) == 0 {
 		fault.Others = gateways[1:]
 	}
@@ -70,7 +74,7 @@ func (t *testbed) planRejoin(random *rand.Rand, kind string) (sequence []injecti
 	}
 	stopEachRemainingPeer()
 	sequence = append(sequence, newInjection(random, Fault{Kind: kind, Nodes: expiring}, 0, elapsed))
-	elapsed += t.getRecoveryDelay()
+	elapsed += t.getRecoveryDelay() + repairLatency
 	stopEachRemainingPeer()
 	return sequence
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 
 const (
 	shortHeartbeatInterval = 700 * time.Millisecond
+	uncachedGatewayIndex   = 1
 	shardCount             = 2
 	maxVolumeBytes         = 1 << 20
 	readinessTimeout       = 30 * time.Second
@@ -135,7 +137,7 @@ func (t *testbed) prepareNode(node *localcluster.Node) error {
 		t.peers = append(t.peers, node.Name)
 		t.samplers[node.Name] = NewSampler(t.recorder, node.Name, t.labels[node.Name], node.DataDirectory)
 	case localcluster.RoleGateway:
-		if t.gateways = append(t.gateways, node.Name); len(t.gateways) == 2 {
+		if t.gateways = append(t.gateways, node.Name); len(t.gateways)-1 == uncachedGatewayIndex {
 			node.Command = append(node.Command, "--cache-bytes=0")
 		}
 	default:
@@ -233,14 +235,12 @@ func (t *testbed) countGroups(coordinator, prefix, value string) (count int) {
 	return count
 }
 
-// findLeader returns a coordinator that leads a shard, or the first one.
+// findLeader returns a coordinator that leads a shard, or the first one during an election.
 func (t *testbed) findLeader(groupID uint32) string {
-	for _, name := range t.coordinators {
-		if t.countGroups(name, fmt.Sprintf(`holdfast_raft_is_leader{group="%d"`, groupID), "1") > 0 {
-			return name
-		}
-	}
-	return t.coordinators[0]
+	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
+	defer cancel()
+	name, _ := t.FindLeader(ctx, groupID) // The name is empty after an error.
+	return cmp.Or(name, t.coordinators[0])
 }
 
 func (t *testbed) areReplicasRecovered() bool {

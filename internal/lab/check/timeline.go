@@ -58,6 +58,12 @@ func (i interval) overlaps(start, end Time) bool { return i.start <= end && star
 
 func (f *Fault) affects(node string) bool { return len(f.Nodes) == 0 || slices.Contains(f.Nodes, node) }
 
+func (f *Fault) affectsAny(isSelected func(string) bool) bool {
+	return len(f.Nodes) == 0 || slices.ContainsFunc(f.Nodes, isSelected)
+}
+
+func isAnyNode(string) bool { return true }
+
 // separates reports whether a partition has the two nodes on different sides.
 func (f *Fault) separates(a, b string) bool {
 	isOther := func(node string) bool {
@@ -124,13 +130,11 @@ func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 
 // wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.
 func (t *timeline) wasImpaired(isSelected func(string) bool, start, end Time) bool {
-	return t.findFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool {
-		return len(f.Nodes) == 0 || slices.ContainsFunc(f.Nodes, isSelected)
-	})
+	return t.findFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool { return f.affectsAny(isSelected) })
 }
 
 func (t *timeline) isQuiet(start, end Time) bool {
-	return !t.wasImpaired(func(string) bool { return true }, start, end)
+	return !t.wasImpaired(isAnyNode, start, end)
 }
 
 // isReachable reports whether the gateway certainly had a route to the peer throughout. A peer is linked to two
@@ -157,9 +161,9 @@ func (t *timeline) wasDown(node string, start, end Time) bool {
 	})
 }
 
-// listExpiries returns the periods in which the peer may have been expired or rejoining. Reconciliation needs the other
-// holders and a leader, so such a period lasts until the whole cluster has recovered. Outages of servers never start one.
-func (t *timeline) listExpiries(peer string, departureTimeout time.Duration) []interval {
+// listExpiries returns the periods in which the peer may have been expired or rejoining. Such a period lasts until the peer
+// and the nodes that satisfy isAwaited have recovered. Outages of servers never start one.
+func (t *timeline) listExpiries(peer string, departureTimeout time.Duration, isAwaited func(string) bool) []interval {
 	var outages, expiries []interval
 	for _, fault := range t.faults {
 		if !t.mayLookOffline(peer, &fault) {
@@ -176,7 +180,7 @@ func (t *timeline) listExpiries(peer string, departureTimeout time.Duration) []i
 			continue
 		}
 		for _, fault := range t.faults {
-			if fault.Start <= outage.end {
+			if fault.Start <= outage.end && fault.affectsAny(isAwaited) {
 				outage.end = max(outage.end, fault.End+t.recoveryTime)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -48,9 +49,11 @@ type verifier struct {
 	timeline
 	*disks
 	settings Settings
-	expiries map[string][]interval
-	origin   Time
-	report   *Report
+	// During its absences a peer may be expired. During its expiries it may also be rejoining, which needs the other
+	// holders and a leader, and so lasts until the whole cluster has recovered.
+	absences, expiries map[string][]interval
+	origin             Time
+	report             *Report
 }
 
 // fileHistory is everything recorded about one file.
@@ -90,6 +93,10 @@ func (f *fileHistory) mayBeDeleted(start, end Time) bool {
 	return slices.ContainsFunc(f.deletes, func(i interval) bool { return i.overlaps(start, end) })
 }
 
+func (f *fileHistory) countPuts(before Time) int {
+	return sort.Search(len(f.puts), func(index int) bool { return f.puts[index].start >= before })
+}
+
 // Verify checks a history against every rule. It reorders the history and widens its times by the clock error.
 func Verify(history *History, options VerifyOptions) (*Report, error) {
 	settings := cmp.Or(history.Settings, &options.Settings)
@@ -107,10 +114,11 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	v := &verifier{
 		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, quorum: max(1, settings.Quorum), recoveryTime: options.RecoveryTime},
 		disks:    newDisks(history.Samples, options.ClockError),
-		settings: *settings, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
+		settings: *settings, absences: map[string][]interval{}, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
 	}
 	for peer := range v.peers {
-		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout)
+		v.absences[peer] = v.listExpiries(peer, settings.DepartureTimeout, v.isServer)
+		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout, isAnyNode)
 	}
 	v.checkFaults()
 	files := groupByFile(history, options.ClockError)
@@ -122,6 +130,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		}
 		v.checkRemovals(f)
 		v.checkCopyLimit(f)
+		v.checkNewCopies(f)
 		v.checkFloor(f)
 		v.checkFinalState(f)
 		if options.ExplainedFile != "" && strings.HasPrefix(key.String(), strings.ToLower(fmt.Sprintf("%.16s", options.ExplainedFile))) {
@@ -244,15 +253,17 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 	v.require(RuleDeleteVisible, !isStale, f.key, o.Start, func() string { return v.describeOperation(o) })
 }
 
+// checkReadability requires success within twice the recovery time, so a read cannot pass by waiting for a fault to end.
 func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 	put, _ := findCertainWrite(f.storedPuts, f.deletes, o.Start, o.End)
+	end := min(o.End, o.Start+2*v.recoveryTime)
 	for _, s := range f.spans {
 		// A copy that may predate a delete or an aborted upload may be of a dead generation.
-		if !s.isCertain(o.Start, o.End) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, o.End) ||
-			!v.isReachable(o.Gateway, s.peer, o.Start, o.End) {
+		if !s.isCertain(o.Start, end) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, end) ||
+			!v.isReachable(o.Gateway, s.peer, o.Start, end) {
 			continue
 		}
-		v.require(RuleReadability, isSuccess(o.Status), f.key, o.Start, func() string {
+		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {
 			return fmt.Sprintf("%s had an intact copy and a route, but %s", s.peer, v.describeOperation(o))
 		})
 		return
@@ -268,7 +279,7 @@ func (v *verifier) mayBeDeadGeneration(f *fileHistory, s *span, before Time) boo
 	for _, put := range f.puts {
 		// The gateway may abort and retry within one request.
 		mayHaveDied := put.end == maxTime || f.mayBeDeleted(put.start, before) || !v.isQuiet(put.start, put.end)
-		if put.start < before && mayHaveDied && (len(f.puts) > 1 || v.wasImpaired(v.isServer, put.start, put.end)) &&
+		if put.start < before && mayHaveDied && (f.countPuts(before) > 1 || v.wasImpaired(v.isServer, put.start, put.end)) &&
 			!v.isQuiet(min(put.start, s.notBefore), before) {
 			return true
 		}

@@ -154,15 +154,50 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 	}
 }
 
-// checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
-// Faults of servers make no copy unreachable, so copies made because of them are violations.
-func (v *verifier) checkFloor(f *fileHistory) {
-	if len(f.puts) != 1 || len(f.storedPuts) != 1 || len(f.deletes) != 0 {
+// checkNewCopies requires that no copy is written while the file is at the limit. A rejoining peer may need time to lose
+// its copy, but that copy counts against new ones as soon as the servers can have seen the peer return.
+func (v *verifier) checkNewCopies(f *fileHistory) {
+	limit := v.settings.Target + v.settings.Spare
+	if len(f.spans) <= limit {
 		return
 	}
-	put := f.puts[0]
+	for _, s := range f.spans {
+		if v.wasRestored(s) || v.mayBeReindexed(f, s) {
+			continue
+		}
+		// A fault of the destination or of a server can delay a write that was decided before it.
+		decisionTime := s.notBefore - repairLatency
+		for _, fault := range slices.Backward(v.faults) {
+			if fault.Start <= s.from && decisionTime <= fault.End && (fault.affects(s.peer) || fault.affectsAny(v.isServer)) {
+				decisionTime = min(decisionTime, fault.Start-repairLatency)
+			}
+		}
+		var counted []string
+		for _, other := range f.spans {
+			mayBeAbsent := slices.ContainsFunc(v.absences[other.peer], func(i interval) bool { return i.overlaps(decisionTime, s.from) })
+			if other != s && other.isCertain(s.notBefore, s.from+2*sampleInterval) && !v.wasRestored(other) && !mayBeAbsent {
+				counted = append(counted, other.peer)
+			}
+		}
+		v.require(RuleCopyLimit, len(counted) < limit, f.key, s.from, func() string {
+			return fmt.Sprintf("%s received a copy while %v had copies and were not expired; the limit is %d", s.peer, counted, limit)
+		})
+	}
+}
+
+// checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
+// Faults of servers make no copy unreachable, so copies made because of them are violations. A second upload may add
+// copies, so the rule applies until then.
+func (v *verifier) checkFloor(f *fileHistory) {
+	if len(f.storedPuts) == 0 {
+		return
+	}
+	put := f.storedPuts[0]
 	copyCount := 0
 	for _, s := range f.spans {
+		if f.countPuts(max(s.from, put.end)) > 1 || f.mayBeDeleted(put.start, s.from) {
+			return
+		}
 		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
 			continue
 		}
@@ -273,7 +308,16 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	if f.mustBeAbsent(last.Start, maxTime) {
 		v.require(RuleConvergence, len(holders) == 0, f.key, last.Start, func() string { return fmt.Sprint(holders, " still have copies of the deleted file") })
 	}
+	for _, o := range slices.Backward(f.operations) {
+		if o.IsAudit && o.Method == MethodPut && len(f.puts) > 1 {
+			v.require(RuleConvergence, isSuccess(o.Status), f.key, o.Start, func() string {
+				return fmt.Sprintf("%v have copies, and the repeated %s", holders, v.describeOperation(o))
+			})
+			break
+		}
+	}
 	if f.listing == nil || f.listing.Start < last.Start {
+		v.require(RuleConvergence, !mustExist, f.key, last.Start, func() string { return "the catalog did not list the stored file's holders" })
 		return
 	}
 	for _, peer := range f.listing.Peers {

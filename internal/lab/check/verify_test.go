@@ -81,6 +81,16 @@ func TestRules(t *testing.T) {
 		s.setCopies(45, 999, "p4")
 		s.setCopies(10, dropTime, "p0")
 	}
+	// p0 is back from 60 s, but may be rejoining until 85 s. The file has a fifth copy for a while.
+	copyAfterReturn := func(s *script, at float64) {
+		s.addFault(faultKill, 20, 60, "p0")
+		s.addFault(faultKill, 64, 70, "p4")
+		s.addFault(faultKill, 63, 66, "p1", "p2")
+		s.addFault(faultKill, 73, 80, "p1", "p2")
+		s.setCopies(22, 999, "p3")
+		s.setCopies(at, 999, "p5")
+		s.setCopies(10, 82, "p0")
+	}
 	// p6 receives a copy while p0 to p2 are on the other side of a partition.
 	copyDuringPartition := func(s *script, servers ...string) {
 		s.addFault(faultPartition, 25, 35, append(servers, "p5", "p6")...)
@@ -130,7 +140,22 @@ func TestRules(t *testing.T) {
 			s.addOperation(MethodGet, 20, 503)
 			s.addFault(faultKill, 15, 25, "p0", "p1", "g1", "c0")
 		}},
-		"NoHolderIsUp":         {"", func(s *script) { s.addOperation(MethodGet, 20, 503); s.addFault(faultKill, 15, 18, "p0", "p1", "p2") }},
+		"NoHolderIsUp": {"", func(s *script) { s.addOperation(MethodGet, 20, 503); s.addFault(faultKill, 15, 18, "p0", "p1", "p2") }},
+		"ReadWaitsForStalledLink": {RuleReadability, func(s *script) {
+			s.addOperation(MethodGet, 20, 200).End = convertSeconds(35)
+			s.Faults = append(s.Faults, Fault{Kind: faultLinkStall, Nodes: []string{"g0"}, Others: []string{"p0", "p1", "p2"}, Start: convertSeconds(19), End: convertSeconds(35)})
+		}},
+		"CopyBesideRejoiningHolder": {RuleCopyLimit, func(s *script) { copyAfterReturn(s, 75) }},
+		"CopyDecidedBeforeReturn":   {"", func(s *script) { copyAfterReturn(s, 65) }},
+		"CopyBeforeSecondUpload":    {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
+		"CopyOfSecondUpload":        {"", func(s *script) { s.setCopies(40, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
+		"RepeatedUploadIsRefused": {RuleConvergence, func(s *script) {
+			s.addOperation(MethodPut, 80, 503).IsAudit = true
+			fresh := s.addOperation(MethodPut, 99.9, 201)
+			fresh.File, fresh.IsAudit = testFile+1, true
+			audit(s, 200, "p0", "p1", "p2")
+		}},
+		"HoldersAreNotListed":  {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
 		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
 		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
 		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},

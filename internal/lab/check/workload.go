@@ -9,11 +9,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
@@ -296,19 +298,34 @@ func (w *Workload) Audit(ctx context.Context) {
 	for gatewayIndex := range gatewayCount {
 		w.sendFileRequest(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
 	}
-	var group sync.WaitGroup
-	for worker := range readersPerGateway {
-		group.Go(func() {
-			for index := worker; index < len(w.files) && ctx.Err() == nil; index += readersPerGateway {
-				for gatewayIndex := range gatewayCount {
-					w.sendFileRequest(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
-				}
-				w.recordListing(w.files[index], index%gatewayCount)
-			}
-			for index := int64(worker); index < w.keyCount.Load() && ctx.Err() == nil; index += readersPerGateway {
-				w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, index, worker%gatewayCount)
-			}
-		})
+	runInParallel(ctx, len(w.files), func(index int) {
+		for gatewayIndex := range gatewayCount {
+			w.sendFileRequest(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
+		}
+		w.recordListing(w.files[index], index%gatewayCount)
+	})
+	runInParallel(ctx, int(w.keyCount.Load()), func(index int) {
+		w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, int64(index), index%gatewayCount)
+	})
+}
+
+// uploadFiles uploads each file once, as a part of an audit, and returns those that were not acknowledged.
+func (w *Workload) uploadFiles(ctx context.Context, files []*file) []*file {
+	failed := slices.Clone(files)
+	runInParallel(ctx, len(files), func(index int) {
+		if isSuccess(w.sendFileRequest(request{method: MethodPut, file: files[index], gatewayIndex: index % len(w.options.Gateways), isAudit: true})) {
+			failed[index] = nil
+		}
+	})
+	return slices.DeleteFunc(failed, func(f *file) bool { return f == nil })
+}
+
+// runInParallel calls run with each index below count, unless ctx ends.
+func runInParallel(ctx context.Context, count int, run func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(readersPerGateway)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		group.Go(func() error { run(index); return nil })
 	}
-	group.Wait()
+	_ = group.Wait() // No call fails.
 }
