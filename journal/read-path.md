@@ -72,6 +72,23 @@ or joins a fetch. The races are then confined to locations:
   leader is unreachable. The cost: a file that was deleted and then uploaded again through another gateway can be
   unavailable during that outage. `delayed-deletes.md` records why that had to change.
 
+## Damage in the spool
+
+A response above 8 MiB is verified, written to the spool and then sent from there. A code review found that only uploads checked what
+they read back: with 16 bytes of a response's spool file overwritten, `TestDamagedSpoolIsNotServed` got the whole, wrong body and no
+error. The checksums now belong to the spool file, one CRC-32C for each 256 KiB, so uploads that stay in memory no longer compute any.
+The header is already sent when a block fails, so the body ends early. Reading the file once more before the header would cost a
+third pass and still miss later damage.
+
+`go test -run xxx -bench SpooledRead ./internal/gateway` (32 MiB from mock peers, 3 cores of a shared machine, alternating runs):
+
+| | MB/s | Median |
+| --- | --- | --- |
+| Without checksums | 695, 657, 712, 759, 746 | 712 |
+| With checksums | 673, 637, 646, 685, 565 | 646 |
+
+The 9% is accepted. Smaller responses, such as the Go client's 4 MiB ranges, are spooled only when response memory is exhausted.
+
 ## CPU cost
 
 `go test -run xxx -bench Read ./internal/gateway`, in real time, on a 32-vCPU AMD EPYC that other jobs saturated

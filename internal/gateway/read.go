@@ -17,8 +17,6 @@ const (
 	// its requests were refused, as during a reconnect, and did not time out.
 	quickFailureTime = time.Second
 	retryDelay       = 50 * time.Millisecond
-
-	spoolCopyBytes = 256 << 10
 )
 
 // Content is a verified response. The caller closes it.
@@ -41,8 +39,13 @@ type Content struct {
 // WriteTo writes the whole response to writer.
 func (c *Content) WriteTo(writer io.Writer) (int64, error) {
 	if c.shared != nil && c.shared.spooled != nil {
-		// Hiding ReadFrom makes the copy use this buffer instead of a smaller one.
-		return io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(c.shared.spooled.file, 0, c.Length), make([]byte, spoolCopyBytes))
+		writtenBytes, err := c.shared.spooled.WriteTo(writer)
+		if errors.Is(err, errDamagedSpool) {
+			c.gateway.logger.Error("response aborted; check the disk of the spool directory", "error", err)
+			c.gateway.responses.stopSharing(c.shared)
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		return writtenBytes, err
 	}
 	var total int64
 	for _, segment := range c.segments {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -30,8 +29,6 @@ type Upload struct {
 	// buffers, which holds data's array and the sealed parts, returns to bufferpool with the reservation.
 	buffersMutex sync.Mutex
 	buffers      [][]byte
-	// checksums has the CRC-32C of each segment, so that damage to the spool is not sealed and acknowledged.
-	checksums []uint32
 	// referenceCount counts the caller and the writes in progress.
 	referenceCount atomic.Int64
 	isClosed       atomic.Bool
@@ -98,7 +95,7 @@ func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) e
 			// Hashing takes about as long as receiving and spooling, so it gets its own core.
 			background := asynchash.NewWriter(digest)
 			defer background.Flush()
-			hashInput, spoolBuffer = background, make([]byte, spoolCopyBytes)
+			hashInput, spoolBuffer = background, make([]byte, spoolBlockBytes)
 		}
 		buffer := spoolBuffer
 		if u.spooled == nil {
@@ -150,21 +147,9 @@ func (u *Upload) acceptBytes(hashInput io.Writer, data []byte) error {
 		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
 	}
 	_, _ = hashInput.Write(data) // It never fails.
-	u.updateChecksums(u.Size-int64(len(data)), data)
 	if u.spooled != nil {
 		return u.spooled.appendBytes(data)
 	}
 	u.data = u.data[:u.Size]
 	return nil
-}
-
-func (u *Upload) updateChecksums(offset int64, data []byte) {
-	for len(data) > 0 {
-		if offset%segmentBytes == 0 {
-			u.checksums = append(u.checksums, 0)
-		}
-		length, last := min(int64(len(data)), segmentBytes-offset%segmentBytes), &u.checksums[len(u.checksums)-1]
-		*last = crc32.Update(*last, castagnoliTable, data[:length])
-		offset, data = offset+length, data[length:]
-	}
 }

@@ -144,6 +144,13 @@ func (t *responseTable) removeEntry(shared *response) {
 	}
 }
 
+// stopSharing makes later readers of the response's key build their own.
+func (t *responseTable) stopSharing(shared *response) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeEntry(shared)
+}
+
 func (g *Gateway) releaseResponse(shared *response) {
 	table := &g.responses
 	table.mutex.Lock()

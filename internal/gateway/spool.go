@@ -1,14 +1,24 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 )
 
-const spoolFilePrefix = "spool-"
+const (
+	spoolFilePrefix = "spool-"
+	// spoolBlockBytes is the unit of a spool file's checksums and copies. It divides segmentBytes.
+	spoolBlockBytes = 256 << 10
+)
+
+var errDamagedSpool = errors.New("the spool file is damaged")
 
 // budget is a bounded counter that never blocks.
 type budget struct {
@@ -61,6 +71,8 @@ type spoolFile struct {
 	file          *os.File
 	size          int64
 	reservedBytes int64
+	// checksums has the CRC-32C of each block, so that damage on disk is neither acknowledged nor served.
+	checksums []uint32
 }
 
 // createFile reserves expectedSize at once, so that concurrent transfers do not all fail halfway.
@@ -96,8 +108,43 @@ func (f *spoolFile) appendBytes(data []byte) error {
 	if _, err := f.file.Write(data); err != nil {
 		return fmt.Errorf("%w: write spool file: %w", ErrOverloaded, err)
 	}
-	f.size += int64(len(data))
+	for len(data) > 0 {
+		if f.size%spoolBlockBytes == 0 {
+			f.checksums = append(f.checksums, 0)
+		}
+		length, last := min(int64(len(data)), spoolBlockBytes-f.size%spoolBlockBytes), &f.checksums[len(f.checksums)-1]
+		*last = crc32.Update(*last, castagnoliTable, data[:length])
+		f.size, data = f.size+length, data[length:]
+	}
 	return nil
+}
+
+// readBlocks fills buffer with whole, verified blocks that start at offset.
+func (f *spoolFile) readBlocks(buffer []byte, offset int64) error {
+	if _, err := f.file.ReadAt(buffer, offset); err != nil {
+		return fmt.Errorf("%w: read at offset %d: %v", errDamagedSpool, offset, err)
+	}
+	for block := range slices.Chunk(buffer, spoolBlockBytes) {
+		if crc32.Checksum(block, castagnoliTable) != f.checksums[offset/spoolBlockBytes] {
+			return fmt.Errorf("%w: the block at offset %d failed its checksum", errDamagedSpool, offset)
+		}
+		offset += spoolBlockBytes
+	}
+	return nil
+}
+
+// WriteTo writes the file up to its first damaged block.
+func (f *spoolFile) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
+	buffer := make([]byte, min(f.size, spoolBlockBytes))
+	for err == nil && writtenBytes < f.size {
+		block := buffer[:min(f.size-writtenBytes, spoolBlockBytes)]
+		if err = f.readBlocks(block, writtenBytes); err == nil {
+			var count int
+			count, err = writer.Write(block)
+			writtenBytes += int64(count)
+		}
+	}
+	return writtenBytes, err
 }
 
 func (f *spoolFile) remove() {

@@ -78,11 +78,8 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 	defer buffers.Release(wire.PartSize)
 	chunks := getSegmentChunks(index, s.upload.Size)
 	plain := bufferpool.Get(int(chunks.getPlainLength(s.upload.Size)))
-	if _, err := s.upload.spooled.file.ReadAt(plain, chunks.getPlainOffset()); err != nil {
-		return fmt.Errorf("read spool file: %w", err)
-	}
-	if len(plain) > 0 && crc32.Checksum(plain, castagnoliTable) != s.upload.checksums[index] {
-		return fmt.Errorf("part %d of the spool file failed its checksum", index)
+	if err := s.upload.spooled.readBlocks(plain, chunks.getPlainOffset()); err != nil {
+		return err
 	}
 	part := s.sealPart(plain, index)
 	bufferpool.Put(plain)
