@@ -58,7 +58,9 @@ func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.Scan
 			break
 		}
 		key, value := bytes.Clone(iterator.Key()), []byte(nil)
-		if index := bytes.Index(key[len(request.Prefix):], request.Delimiter); index >= 0 && len(request.Delimiter) > 0 {
+		// In the table of uploads, an upload ID follows the object's key.
+		field, _, _ := bytes.Cut(key[len(request.Prefix):], []byte{0})
+		if index := bytes.Index(field, request.Delimiter); index >= 0 && len(request.Delimiter) > 0 {
 			key = key[:len(request.Prefix)+index+len(request.Delimiter)]
 			isValid = iterator.SeekGE(wire.ComputePrefixEnd(key))
 		} else {
