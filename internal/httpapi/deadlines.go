@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"io"
+	"mime"
 	"net/http"
 
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
@@ -9,6 +10,10 @@ import (
 
 // readBody calls consume with the request's body, which must arrive at the minimum rate.
 func (h *Handler) readBody(current exchange, consume func(body io.Reader) error) error {
+	// A form's framing would be stored and acknowledged as the file.
+	if mediaType, _, _ := mime.ParseMediaType(current.request.Header.Get("Content-Type")); mediaType == "multipart/form-data" {
+		return newRequestError("Content-Type is %s; expected the file itself as the body, as curl -T sends it", mediaType)
+	}
 	body := httpbody.NewReader(current.writer, current.request, h.config.StallTimeout)
 	err := consume(body)
 	body.Finish(err == nil)

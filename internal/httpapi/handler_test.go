@@ -111,6 +111,8 @@ func TestRoutingErrors(t *testing.T) {
 	server.expectHeaders(server.send("POST", path, "x", 405), "Allow: GET, HEAD, DELETE")
 	server.expectHeaders(server.send("GET", filesPath, "", 405), "Allow: PUT")
 	server.send("PUT", filesPath, "x", 400, "Content-Range: bytes 0-0/2")
+	server.send("PUT", filesPath, "x", 400, "Content-Type: Multipart/Form-Data; boundary=x")
+	server.send("PUT", filesPath, "x", 201, "Content-Type: application/x-www-form-urlencoded")
 }
 
 func TestAuthorization(t *testing.T) {

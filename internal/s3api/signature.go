@@ -153,7 +153,9 @@ func parseSignature(header http.Header, query url.Values) (*signature, error) {
 				s.timestamp = date.Format(timestampLayout)
 			}
 		}
-	case !query.Has("AWSAccessKeyId"):
+	case query.Has("AWSAccessKeyId"):
+		return nil, newError(codeInvalidRequest, "the URL has a version 2 signature; use signature version 4 (%s), which is s3v4 in a client's configuration", signingAlgorithm)
+	default:
 		return nil, nil
 	}
 	_, s.scope, _ = strings.Cut(s.credentialText, "/")

@@ -179,3 +179,10 @@ func BenchmarkVerifyRequest(b *testing.B) {
 		}
 	}
 }
+
+func TestVersion2LinkErrorNamesTheSetting(t *testing.T) {
+	_, err := parseSignature(http.Header{}, url.Values{"AWSAccessKeyId": {"ACCESS"}})
+	if !strings.Contains(fmt.Sprint(err), "s3v4") {
+		t.Errorf("the error is %v; expected it to name the client setting s3v4", err)
+	}
+}
