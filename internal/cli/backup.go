@@ -97,7 +97,9 @@ func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) error {
 	if err != nil {
 		return cliutil.WithExitCode(cliutil.ExitUsage, err)
 	}
-	if !f.isDryRun {
+	if f.isDryRun {
+		run.command.PrintErrln("The backup is intact. Nothing was restored.")
+	} else {
 		if err := f.createCluster(ctx, run, directory, backup); err != nil {
 			return err
 		}

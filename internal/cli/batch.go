@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,11 @@ func addOverwriteFlag(flags *pflag.FlagSet, options *transfer.Options) {
 
 func addResendFlag(flags *pflag.FlagSet, options *transfer.Options) {
 	flags.BoolVar(&options.Resend, "resend", false, "also send the files whose names already have their content, to replace lost copies")
+}
+
+// addIgnoredRecursiveFlag accepts the flag that cp, mv and rm need for a prefix.
+func addIgnoredRecursiveFlag(flags *pflag.FlagSet, _ *transfer.Options) {
+	flags.BoolP("recursive", "r", false, "has no effect; subdirectories are always included")
 }
 
 // newBatchCommand is newClientCommand with --parallel, --quiet and extraFlags.
@@ -83,6 +89,9 @@ func isHash(argument string) bool {
 func parseName(argument string) (name client.Name, err error) {
 	if isHash(argument) {
 		return name, cliutil.UsageErrorf("%s is a SHA-256; expected BUCKET/KEY, which 'holdfast cp SHA256 BUCKET/KEY' creates", argument)
+	}
+	if strings.IndexAny(argument, `./\~`) == 0 || filepath.IsAbs(argument) {
+		return name, cliutil.UsageErrorf("%s is a local path; expected BUCKET/KEY (put stores local files, and get writes them)", argument)
 	}
 	name.Bucket, name.Key, _ = strings.Cut(strings.TrimPrefix(argument, "s3://"), "/")
 	if err = names.ValidateBucket(name.Bucket); name.Key != "" {

@@ -13,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const testContent = "archived content"
@@ -187,5 +190,56 @@ func TestServiceInstallRefusesFlagsThatAreNotStored(t *testing.T) {
 	runCommand(t, cliutil.ExitFailure, arguments...)
 	for _, flag := range []string{"--gateway-links=6", "--debug-address=127.0.0.1:0", "--send-delay=1s"} {
 		runCommand(t, cliutil.ExitUsage, append(arguments, flag)...)
+	}
+}
+
+// writeUTF16File writes text as the redirection operator of Windows PowerShell does, and returns the path.
+func writeUTF16File(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "utf16.txt")
+	data, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text + "\r\n"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func TestInvitationFileInUTF16(t *testing.T) {
+	flags := peerFlags{invitationFile: writeUTF16File(t, "holdfast1_text")}
+	if config, err := flags.getConfig(newPeerCommand()); err != nil || config.Invitation != "holdfast1_text" {
+		t.Errorf("the invitation is %q, %v; expected the text in UTF-8", config.Invitation, err)
+	}
+}
+
+func TestGatewayListIgnoresWhitespaceAndEmptyElements(t *testing.T) {
+	url := startFakeGateway(t)
+	t.Setenv("HOLDFAST_GATEWAY", url+", "+url+",\r")
+	runCommand(t, cliutil.ExitSuccess, "status")
+	runCommand(t, cliutil.ExitSuccess, "status", "--gateway", url+", "+url)
+	runCommand(t, cliutil.ExitUsage, "status", "--gateway", ",")
+}
+
+func TestPutAndGetAcceptRecursiveFlag(t *testing.T) {
+	startFakeGateway(t)
+	runCommand(t, cliutil.ExitSuccess, "put", "-r", "-")
+	runCommand(t, cliutil.ExitSuccess, "get", "--recursive", testHash)
+}
+
+func TestUsageErrorsNameTheCorrection(t *testing.T) {
+	startFakeGateway(t)
+	t.Chdir(t.TempDir())
+	testutil.RequireNoError(t, os.WriteFile("invitation.txt", nil, 0o600))
+	for arguments, expected := range map[string]string{
+		"put":                      "expected PATH [BUCKET/KEY]",
+		"peer status directory":    `argument "directory" is unexpected`,
+		"upload photo.jpg":         "\tput\n",
+		"cp ./photo.jpg family/":   "is a local path",
+		"cp family/photo.jpg /tmp": "is a local path",
+		"link a/b --lifetime 8d":   "expected 1s to 168h",
+		"peer --data-directory d --invitation invitation.txt": "--invitation-file",
+	} {
+		result := decodeObject(t, runCommand(t, cliutil.ExitUsage, strings.Fields(arguments+" --json")...))
+		if !strings.Contains(fmt.Sprint(result["message"]), expected) {
+			t.Errorf("holdfast %s printed %v; expected a message that contains %q", arguments, result, expected)
+		}
 	}
 }

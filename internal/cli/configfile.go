@@ -1,25 +1,20 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
-const (
-	configFlag         = "config"
-	maxConfigFileBytes = 1 << 20
-	byteOrderMark      = "\uFEFF"
-)
+const configFlag = "config"
 
 // addConfigFlag adds --config, whose file is applied before the command checks its flags.
 func addConfigFlag(command *cobra.Command) {
@@ -36,17 +31,9 @@ func addConfigFlag(command *cobra.Command) {
 }
 
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	file, err := os.Open(path)
+	data, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxConfigFileBytes+1))
-	if err != nil {
-		return err
-	}
-	if len(data) > maxConfigFileBytes {
-		return fmt.Errorf("file is larger than %d bytes", maxConfigFileBytes)
 	}
 	return applyConfig(flags, data)
 }
@@ -54,7 +41,7 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 // applyConfig sets each flag that the TOML document names and the command line does not.
 func applyConfig(flags *pflag.FlagSet, data []byte) error {
 	var values map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &values); err != nil {
+	if err := toml.Unmarshal(data, &values); err != nil {
 		if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := decodeErr.Position()
 			return fmt.Errorf("line %d: %w", line, err)

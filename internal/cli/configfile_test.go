@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {
@@ -13,13 +15,21 @@ func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {
 	if err := command.ParseFlags([]string{"--isp=flag"}); err != nil {
 		t.Fatal(err)
 	}
-	if err := applyConfig(command.Flags(), []byte("\uFEFFQuota = '2GB'\r\nuplink = 1000000\r\ntime-zone = 5.5\r\nisp = 'file'\r\n")); err != nil {
-		t.Fatal(err)
-	}
+	path := filepath.Join(t.TempDir(), "peer.toml")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("\uFEFFQuota = '2GB'\r\nuplink = 1000000\r\ntime-zone = 5.5\r\nisp = 'file'\r\n"), 0o600))
+	testutil.RequireNoError(t, applyConfigFile(command.Flags(), path))
 	for name, expected := range map[string]string{"quota": "2GB", "uplink": "1MB", "time-zone": "5.5", "isp": "flag"} {
 		if actual := command.Flags().Lookup(name).Value.String(); actual != expected {
 			t.Errorf("--%s is %q; expected %q", name, actual, expected)
 		}
+	}
+}
+
+func TestConfigFileInUTF16(t *testing.T) {
+	flags := newPeerCommand().Flags()
+	err := applyConfigFile(flags, writeUTF16File(t, "name = 'Zoë'"))
+	if name := flags.Lookup("name").Value.String(); err != nil || name != "Zoë" {
+		t.Errorf("--name is %q, %v; expected Zoë", name, err)
 	}
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
+const byteOrderMark = "\uFEFF"
+
 // connectionFlags tell a client command how to reach the cluster.
 type connectionFlags struct {
 	manifestPath string
@@ -96,6 +98,8 @@ func (f *connectionFlags) resolveOptions() (client.Options, error) {
 		}
 		options.Token = cmp.Or(options.Token, manifest.Token)
 	}
+	// A URL has no whitespace, so this drops only padding and empty elements.
+	options.Gateways = strings.Fields(strings.Join(options.Gateways, " "))
 	options.Token = strings.TrimSpace(strings.TrimPrefix(cmp.Or(options.Token, os.Getenv("HOLDFAST_TOKEN")), byteOrderMark))
 	return options, nil
 }

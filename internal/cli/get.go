@@ -26,8 +26,9 @@ No file appears before all of it is verified. Running the command again skips th
 there, and continues an interrupted large one.`,
 		Example: `  holdfast get family/1998/photo.jpg .
   holdfast get family/letters restored`,
-		Args: cobra.RangeArgs(1, 2),
-	}, []batchFlag{addOverwriteFlag}, func(ctx context.Context, run *batchRun) error {
+		SuggestFor: []string{"download"},
+		Args:       cobra.RangeArgs(1, 2),
+	}, []batchFlag{addOverwriteFlag, addIgnoredRecursiveFlag}, func(ctx context.Context, run *batchRun) error {
 		if len(run.arguments) == 2 {
 			if run.command.Flags().Changed("output") {
 				return cliutil.UsageErrorf("both OUTPUT and --output are given; expected one")

@@ -22,7 +22,7 @@ type inviteFlags struct {
 }
 
 func newInviteCommand() *cobra.Command {
-	f := &inviteFlags{}
+	f := &inviteFlags{options: identity.InvitationOptions{Lifetime: 30 * 24 * time.Hour}}
 	command := &cobra.Command{
 		Use:   "invite",
 		Short: "Print an invitation that lets peers join",
@@ -34,7 +34,7 @@ then it admits one peer, which keeps its identity when its disk is wiped.`,
 	flags := command.Flags()
 	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
 	flags.StringVar(&f.options.PeerName, "name", "", "name of the one peer that the invitation is for")
-	flags.DurationVar(&f.options.Lifetime, "lifetime", 30*24*time.Hour, "how long peers can join with it; 0 means no expiry")
+	flags.Var((*cliutil.Duration)(&f.options.Lifetime), "lifetime", "how long peers can join with it; 0 means no expiry")
 	flags.StringSliceVar(&f.options.GatewayAddresses, "gateway-addresses", nil, "link host:port of gateways (default: those registered with the coordinators)")
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "how long to wait for a coordinator")
 	cliutil.RequireFlags(command, "cluster-file")

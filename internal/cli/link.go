@@ -11,7 +11,7 @@ import (
 )
 
 func newLinkCommand() *cobra.Command {
-	var options client.LinkOptions
+	options := client.LinkOptions{Lifetime: client.DefaultLinkLifetime}
 	command := newClientCommand(&cobra.Command{
 		Use:   "link BUCKET/KEY",
 		Short: "Print a presigned URL for a browser",
@@ -31,7 +31,7 @@ func newLinkCommand() *cobra.Command {
 		}
 		return cliutil.PrintResult(command, link, link.URL+"\n")
 	}, completeName)
-	command.Flags().DurationVar(&options.Lifetime, "lifetime", client.DefaultLinkLifetime, "time until the link expires, at most 168h")
+	command.Flags().Var((*cliutil.Duration)(&options.Lifetime), "lifetime", "time until the link expires, at most 7d")
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "public URL of the S3 endpoint (default: the gateway's host and S3 port)")
 	return command
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -63,7 +64,7 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	f.limits.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed")
-	flags.StringVar(&f.invitationFile, "invitation-file", "", "file that contains the invitation")
+	flags.Var((*cliutil.Path)(&f.invitationFile), "invitation-file", "file that contains the invitation")
 	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
 	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
 	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
@@ -109,11 +110,13 @@ func (f *peerFlags) getConfig(command *cobra.Command) (peer.Config, error) {
 		return peer.Config{}, err
 	}
 	if f.invitationFile != "" {
-		text, err := os.ReadFile(f.invitationFile)
+		text, err := fsutil.ReadTextFile(f.invitationFile)
 		if err != nil {
 			return peer.Config{}, fmt.Errorf("--invitation-file: %w", err)
 		}
-		f.invitation = strings.TrimPrefix(string(text), byteOrderMark)
+		f.invitation = string(text)
+	} else if _, err := os.Stat(f.invitation); err == nil {
+		return peer.Config{}, cliutil.UsageErrorf("--invitation is the path %s; pass it as --invitation-file", f.invitation)
 	}
 	updateSettings := func(settings *peer.Settings) {
 		change.Apply(settings)

@@ -34,8 +34,9 @@ archive/NAME/. Running the command again skips the files that are already stored
 		Example: `  holdfast put photo.jpg
   holdfast put photo.jpg family/1998/
   holdfast put scans family/letters`,
-		Args: cobra.RangeArgs(1, 2),
-	}, []batchFlag{addOverwriteFlag, addResendFlag}, putPath, completePath, completeName)
+		SuggestFor: []string{"upload"},
+		Args:       cobra.RangeArgs(1, 2),
+	}, []batchFlag{addOverwriteFlag, addResendFlag, addIgnoredRecursiveFlag}, putPath, completePath, completeName)
 }
 
 func putPath(ctx context.Context, run *batchRun) error {
@@ -144,8 +145,14 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 	return run.runTasks(ctx, tasks, "stored", destination.String())
 }
 
-func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
+// checkBucket returns client.ErrNotFound if bucket does not exist.
+func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
 	_, err := r.archive.ListPage(ctx, bucket, client.ListOptions{Limit: 1})
+	return err
+}
+
+func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
+	err := r.checkBucket(ctx, bucket)
 	if errors.Is(err, client.ErrNotFound) {
 		if err = r.archive.CreateBucket(ctx, bucket); err == nil && !r.options.IsQuiet {
 			fmt.Fprintf(r.command.ErrOrStderr(), "created bucket %s\n", bucket)

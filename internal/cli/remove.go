@@ -15,10 +15,11 @@ import (
 func newRemoveCommand() *cobra.Command {
 	var isRecursive bool
 	command := newBatchCommand(&cobra.Command{
-		Use:   "rm {SHA256 | BUCKET/KEY}",
-		Short: "Delete a file or a name; an unknown one is not an error",
-		Long:  "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
-		Args:  cobra.ExactArgs(1),
+		Use:        "rm {SHA256 | BUCKET/KEY}",
+		Short:      "Delete a file or a name; an unknown one is not an error",
+		Long:       "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
+		SuggestFor: []string{"delete", "remove"},
+		Args:       cobra.ExactArgs(1),
 	}, nil, func(ctx context.Context, run *batchRun) error {
 		if !isHash(run.arguments[0]) {
 			return removeNames(ctx, run, isRecursive)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"mime"
 	"path"
 	"strings"
@@ -49,7 +50,7 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 	if err != nil {
 		return err
 	}
-	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
+	if err := prepareDestination(ctx, run, source, destination); err != nil {
 		return err
 	}
 	options := client.CopyOptions{Overwrite: run.options.Overwrite}
@@ -80,6 +81,20 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		}
 	}
 	return run.runTasks(ctx, tasks, verb, destination.String())
+}
+
+// prepareDestination creates a missing bucket only if the destination argument has a slash, because "mv family/a.jpg
+// b.jpg" does not intend a bucket b.jpg.
+func prepareDestination(ctx context.Context, run *batchRun, source, destination client.Name) error {
+	if strings.Contains(run.arguments[1], "/") {
+		return run.ensureBucket(ctx, destination.Bucket)
+	}
+	err := run.checkBucket(ctx, destination.Bucket)
+	if errors.Is(err, client.ErrNotFound) {
+		sibling := path.Join(source.Bucket, path.Dir(strings.TrimSuffix(source.Key, "/")), destination.Bucket)
+		return cliutil.UsageErrorf("the destination %[1]s is no bucket; pass a whole name such as %[2]s, or %[1]s/ to create the bucket", destination.Bucket, sibling)
+	}
+	return err
 }
 
 func attachName(ctx context.Context, run *batchRun, hash string, name client.Name) error {

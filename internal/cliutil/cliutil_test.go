@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,20 @@ func TestByteRate(t *testing.T) {
 	// Rounding down to 0 would mean unlimited.
 	if new(ByteRate).Set("1bit/s") == nil {
 		t.Error("rate 1bit/s was accepted")
+	}
+}
+
+func TestDuration(t *testing.T) {
+	for text, expected := range map[string]time.Duration{"0": 0, "1.5h": 90 * time.Minute, "1d12h": 36 * time.Hour, "2w": 336 * time.Hour} {
+		var duration Duration
+		if err := duration.Set(text); err != nil || duration != Duration(expected) {
+			t.Errorf("duration %q is %v, %v; expected %v", text, duration, err, expected)
+		}
+	}
+	for _, text := range []string{"", "7", "7 days", "999y"} {
+		if new(Duration).Set(text) == nil {
+			t.Errorf("duration %q was accepted", text)
+		}
 	}
 }
 

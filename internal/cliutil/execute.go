@@ -132,11 +132,28 @@ func wrapCommands(command *cobra.Command, hasStarted *bool) {
 			*hasStarted = true
 			return run(command, arguments)
 		}
+		if command.Args != nil && !command.HasSubCommands() {
+			command.Args = explainArgumentCount(command.Args)
+		}
 	} else if command.Run == nil && command.HasParent() {
 		command.Args = cobra.NoArgs
 		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 	}
 	for _, child := range command.Commands() {
 		wrapCommands(child, hasStarted)
+	}
+}
+
+// explainArgumentCount replaces the error of validateCount with one that names the expected arguments.
+func explainArgumentCount(validateCount cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		err := validateCount(command, arguments)
+		switch _, parameters, hasParameters := strings.Cut(command.Use, " "); {
+		case err != nil && hasParameters:
+			return fmt.Errorf("argument count is %d; expected %s", len(arguments), parameters)
+		case err != nil && len(arguments) > 0:
+			return fmt.Errorf("argument %q is unexpected; the command takes only flags", arguments[0])
+		}
+		return err
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -129,6 +130,28 @@ func (r ByteRate) String() string { return ByteSize(r).String() }
 // Type implements pflag.Value.
 func (*ByteRate) Type() string { return "rate" }
 
+// Duration is a flag value that accepts days and weeks, as in 7d or 2w, besides the syntax of time.ParseDuration.
+type Duration time.Duration
+
+// Set implements pflag.Value.
+func (d *Duration) Set(text string) error {
+	if duration, err := time.ParseDuration(text); err == nil {
+		*d = Duration(duration)
+		return nil
+	}
+	duration, err := model.ParseDuration(text)
+	if err != nil {
+		return fmt.Errorf("duration is %q; expected a value such as 90s, 12h or 7d", text)
+	}
+	*d = Duration(duration)
+	return nil
+}
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// Type implements pflag.Value.
+func (*Duration) Type() string { return "duration" }
+
 // SettingsFlags are the flags that choose a cluster's settings.
 type SettingsFlags struct {
 	flags                               *pflag.FlagSet
@@ -141,13 +164,13 @@ type SettingsFlags struct {
 // AddSettingsFlags adds --shards, --replicas, --target, --spare, --floor, --departure-timeout, --heartbeat-interval
 // and --max-volume-bytes. defaults supplies the values shown in help.
 func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFlags {
-	f := &SettingsFlags{flags: flags, maxVolumeBytes: ByteSize(defaults.MaxVolumeBytes)}
+	f := &SettingsFlags{flags: flags, departureTimeout: defaults.GetDepartureTimeout(), maxVolumeBytes: ByteSize(defaults.MaxVolumeBytes)}
 	flags.Uint32Var(&f.shardCount, "shards", defaults.ShardCount, "number of catalog shards")
 	flags.Uint32Var(&f.replicaCount, "replicas", 0, "replicas of each shard: 1, 3 or 5 (default: the largest that the coordinators allow)")
 	flags.Uint32Var(&f.target, "target", defaults.Target, "copies written by an upload")
 	flags.Uint32Var(&f.spare, "spare", defaults.Spare, "copies that repair may add beyond the target")
 	flags.Uint32Var(&f.floor, "floor", defaults.Floor, "reachable copies below which repair may start")
-	flags.DurationVar(&f.departureTimeout, "departure-timeout", defaults.GetDepartureTimeout(), "how long an offline peer's copies count toward the limit")
+	flags.Var((*Duration)(&f.departureTimeout), "departure-timeout", "how long an offline peer's copies count toward the limit")
 	flags.DurationVar(&f.heartbeatInterval, "heartbeat-interval", defaults.GetHeartbeatInterval(), "time between a gateway's pings of a peer")
 	flags.Var(&f.maxVolumeBytes, "max-volume-bytes", "size at which a volume is closed to new files")
 	return f

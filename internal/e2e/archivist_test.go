@@ -129,6 +129,12 @@ func TestDirectoryRoundTrip(t *testing.T) {
 	c.expectTree(output, files)
 
 	c.runClient(cliutil.ExitUsage, "mv", "family/1998", "family/1999")
+	// A bare word is more likely a new name within the directory than a new bucket.
+	c.runClient(cliutil.ExitUsage, "mv", "family/1998/-r", "renamed.txt")
+	c.runClient(cliutil.ExitUsage, "mv", "-r", "family/1998", "1999")
+	c.runClient(cliutil.ExitNotFound, "ls", "renamed.txt")
+	c.runClient(cliutil.ExitSuccess, "cp", "family/1998/-r", "other/")
+	c.runClient(cliutil.ExitSuccess, "cp", "family/1998/empty", "other")
 	c.runClient(cliutil.ExitConflict, "mv", "family/1998/-r", "family/1998/empty")
 	c.runClient(cliutil.ExitSuccess, "mv", "family/1998/-r", "family/1998/-r")
 	c.expectSummary(cliutil.ExitSuccess, [4]int{7, 0, 0, 0}, "cp", "-r", "family/1998", "family/1998-old")

@@ -1,4 +1,4 @@
-// Package fsutil provides crash-safe file replacement and directory locks.
+// Package fsutil provides crash-safe file replacement, directory locks and the reading of text files.
 package fsutil
 
 import (

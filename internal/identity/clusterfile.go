@@ -3,7 +3,6 @@ package identity
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
@@ -23,12 +22,12 @@ type ClusterFile struct {
 
 // LoadClusterFile reads and validates a cluster file. The error of a missing file matches fs.ErrNotExist.
 func LoadClusterFile(path string) (*ClusterFile, error) {
-	data, err := os.ReadFile(path)
+	data, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
 	var file ClusterFile
-	if err := json.Unmarshal([]byte(decodeEditorText(string(data))), &file); err != nil {
+	if err := json.Unmarshal(data, &file); err != nil {
 		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
 	}
 	if err := file.validate(path); err != nil {

@@ -80,14 +80,14 @@ func GetStandardOffsetMinutes(now time.Time) int32 {
 // loadSettings returns the defaults if the directory has no settings file.
 func loadSettings(directory string) (Settings, error) {
 	path := filepath.Join(directory, settingsFileName)
-	data, err := os.ReadFile(path)
+	data, err := fsutil.ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Settings{FollowsLocalTimeZone: true, QuotaBytes: DefaultQuotaBytes}, nil
 	} else if err != nil {
 		return Settings{}, err
 	}
 	var file settingsFile
-	if err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &file); err == nil && file.Version != settingsFileVersion {
+	if err = json.Unmarshal(data, &file); err == nil && file.Version != settingsFileVersion {
 		err = fmt.Errorf("version is %d; this release reads version %d", file.Version, settingsFileVersion)
 	}
 	if err != nil {
