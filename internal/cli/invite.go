@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,9 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/identity"
-	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/operator"
 )
 
 type inviteFlags struct {
@@ -52,32 +50,25 @@ func (f *inviteFlags) runInvite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	authority := identity.NewAuthority(clusterFile.Key)
 	if len(f.options.GatewayAddresses) == 0 {
-		if f.options.GatewayAddresses, err = f.listGateways(command, authority, clusterFile.CoordinatorAddresses); err != nil {
+		if f.options.GatewayAddresses, err = f.listGateways(command, clusterFile); err != nil {
 			return err
 		}
 	}
-	text, id := authority.NewInvitation(f.options)
+	text, id := identity.NewAuthority(clusterFile.Key).NewInvitation(f.options)
 	return cliutil.PrintResult(command, map[string]any{
 		"invitation": text, "invitation_id": fmt.Sprintf("%016x", id), "gateway_addresses": f.options.GatewayAddresses,
 	}, text+"\n")
 }
 
 // listGateways returns the link addresses of the registered gateways.
-func (f *inviteFlags) listGateways(command *cobra.Command, authority *identity.Authority, coordinatorAddresses []string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
-	defer cancel()
-	pool := link.NewPool(authority.NewClientTLS())
-	defer pool.Close()
-	cluster := clusterclient.New(clusterclient.Options{
-		Pool: pool, CoordinatorAddresses: coordinatorAddresses, Logger: cliutil.NewLogger(command, slog.LevelWarn),
-	})
-	defer cluster.Close()
-	directory, err := cluster.WaitForDirectory(ctx)
+func (f *inviteFlags) listGateways(command *cobra.Command, clusterFile *identity.ClusterFile) ([]string, error) {
+	session := operator.NewSession(clusterFile, f.timeout, cliutil.NewLogger(command, slog.LevelWarn))
+	defer session.Close()
+	directory, err := session.GetDirectory(command.Context())
 	if err != nil {
 		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable,
-			fmt.Errorf("ask coordinators %v for the gateways: %w; start a coordinator, or pass --gateway-addresses", coordinatorAddresses, err))
+			fmt.Errorf("ask coordinators %v for the gateways: %w; start a coordinator, or pass --gateway-addresses", clusterFile.CoordinatorAddresses, err))
 	}
 	if len(directory.GatewayAddresses) == 0 {
 		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable, errors.New("no gateway is registered; start one, or pass --gateway-addresses"))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -152,16 +151,15 @@ func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
 	for id := range batch {
 		request.FileIds = append(request.FileIds, id[:])
 	}
-	var calls sync.WaitGroup
-	slots := make(chan struct{}, maxLocateCalls)
+	var calls errgroup.Group
+	calls.SetLimit(maxLocateCalls)
 	for _, peerID := range peerIDs {
-		slots <- struct{}{}
-		calls.Go(func() {
+		calls.Go(func() error {
 			l.askPeer(peerID, request, batch)
-			<-slots
+			return nil
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait() // The calls return no error.
 	for _, searches := range batch {
 		for _, pending := range searches {
 			close(pending.claims)
