@@ -142,7 +142,7 @@ func (c *coordinator) serve(ctx context.Context, authority *identity.Authority, 
 	})
 	group.Go(func() error { return c.followRoot(groupContext) })
 	group.Go(func() error { return c.saveModels(groupContext) })
-	group.Go(func() error { return c.steerGroups(groupContext) })
+	group.Go(func() error { return c.applyMemberships(groupContext) })
 	if c.config.MetricsAddress != "" {
 		group.Go(func() error { return c.serveMetrics(groupContext) })
 	}

@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	steerInterval    = 100 * time.Millisecond
-	readinessTimeout = 500 * time.Millisecond
+	membershipInterval = 100 * time.Millisecond
+	readinessTimeout   = 500 * time.Millisecond
 )
 
-// steerGroups gives each replica its intended membership until ctx ends. A coordinator that is still replaying uptime
+// applyMemberships gives each replica its intended membership until ctx ends. A coordinator that is still replaying uptime
 // history cannot serve as leader, so it is not preferred as one.
-func (c *coordinator) steerGroups(ctx context.Context) error {
-	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(steerInterval)) {
+func (c *coordinator) applyMemberships(ctx context.Context) error {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)) {
 		_, root := c.getRoot()
 		readiness := map[string]bool{c.config.AdvertiseAddress: c.getRoster() != nil}
 		for _, group := range c.host.ListGroups() {

@@ -122,8 +122,8 @@ func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
 		file := cluster.upload(makeContent(70_000))
 		files, holders = append(files, file), append(holders, cluster.waitForHolders(file, "online", 3))
 	}
-	name, liar := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs()}
-	cluster.replacePeer(name, liar.newMux())
+	name, mock := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs()}
+	cluster.replacePeer(name, mock.newMux())
 	cluster.waitForPeersOnline(6)
 	for range 4 {
 		files = append(files, cluster.upload(makeContent(70_000)))
@@ -142,13 +142,13 @@ func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
 				failure = fmt.Errorf("file %d has copies on %v, and the catalog lists %v; expected three honest holders", index, honest, listed)
 			}
 		}
-		if failure == nil && (liar.readCount.Load() < 4 || liar.inventoryCount.Load() < 3) {
-			failure = fmt.Errorf("the mock has answered only %d reads and %d inventories", liar.readCount.Load(), liar.inventoryCount.Load())
+		if failure == nil && (mock.readCount.Load() < 4 || mock.inventoryCount.Load() < 3) {
+			failure = fmt.Errorf("the mock has answered only %d reads and %d inventories", mock.readCount.Load(), mock.inventoryCount.Load())
 		}
 		return failure
 	})
 
 	// The connection stays open, but uptime is measured by answers.
-	liar.isSilent.Store(true)
+	mock.isSilent.Store(true)
 	cluster.waitForPeersOnline(5)
 }

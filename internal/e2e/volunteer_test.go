@@ -244,11 +244,11 @@ func TestVolunteerJoinsOnceAndSurvivesSleep(t *testing.T) {
 		t.Fatal("a copy of the directory controlled the original's peer")
 	}
 
-	sleeper := cluster.listNodes(localcluster.RolePeer)[0]
+	pausedPeer := cluster.listNodes(localcluster.RolePeer)[0]
 	cluster.waitForPeersOnline(4)
-	cluster.forNodes(cluster.PauseNode, sleeper)
+	cluster.forNodes(cluster.PauseNode, pausedPeer)
 	cluster.waitForPeersOnline(3)
-	cluster.forNodes(cluster.ResumeNode, sleeper)
+	cluster.forNodes(cluster.ResumeNode, pausedPeer)
 	cluster.waitForPeersOnline(4)
 }
 

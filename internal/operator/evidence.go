@@ -59,8 +59,8 @@ func (e *evidence) countTombstones(c claim) (count int) {
 	return count
 }
 
-// verdict classifies a volume's claims.
-type verdict struct {
+// classification classifies a volume's claims.
+type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
 	candidates []claim
 	removed    []claim
@@ -68,8 +68,8 @@ type verdict struct {
 	unconfirmedCount int64
 }
 
-// decide classifies the claims about unknown generations, and the tombstones of inherited ones.
-func (e *evidence) decide(unknown, inherited seqset.Set, minCopies int) (result verdict) {
+// classifyClaims covers the claims about unknown generations, and the tombstones of inherited ones.
+func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) (result classification) {
 	claims := slices.SortedFunc(maps.Keys(e.witnesses), func(left, right claim) int {
 		return cmp.Or(cmp.Compare(right.generation, left.generation), cmp.Compare(len(e.witnesses[right]), len(e.witnesses[left])),
 			slices.Compare(left.fileID[:], right.fileID[:]), cmp.Compare(left.sealedSize, right.sealedSize))

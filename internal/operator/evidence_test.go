@@ -11,7 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-func TestOnePeerChangesNoVerdict(t *testing.T) {
+func TestOnePeerChangesNoClassification(t *testing.T) {
 	live, inherited := claim{4, crypt.FileID{1}, 100}, claim{1, crypt.FileID{2}, 100}
 	stale, tombstone := claim{5, crypt.FileID{3}, 100}, claim{5, crypt.FileID{3}, 0}
 	claims := rapid.Custom(func(t *rapid.T) claim {
@@ -27,9 +27,9 @@ func TestOnePeerChangesNoVerdict(t *testing.T) {
 			listed.addListing(peerID+2, []claim{tombstone})
 		}
 		listed.addListing(9, rapid.SliceOf(claims).Draw(t, "forged"))
-		result := listed.decide(seqset.Range(2, 8), seqset.Of(1), wire.MinWitnesses)
+		result := listed.classifyClaims(seqset.Range(2, 8), seqset.Of(1), wire.MinWitnesses)
 		if !slices.Equal(result.candidates, []claim{live}) || !slices.Contains(result.removed, stale) {
-			t.Fatalf("verdict is %+v, expected to recover %v and remove %v", result, live, stale)
+			t.Fatalf("classification is %+v, expected to recover %v and remove %v", result, live, stale)
 		}
 		for _, removed := range result.removed {
 			// The catalog looks an inherited generation up by file ID, so only the ID matters there.

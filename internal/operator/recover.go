@@ -197,7 +197,7 @@ func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64) error
 func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64) (report RecoveryReport, err error) {
 	shard, shardCount := wire.GetVolumeShard(volumeID), r.directory.Settings.ShardCount
 	if shard >= shardCount {
-		report.WrongShardFiles = int64(len(r.collectEvidence(ctx, volumeID).decide(seqset.Range(1, seqset.MaxValue), "", r.minCopies).candidates))
+		report.WrongShardFiles = int64(len(r.collectEvidence(ctx, volumeID).classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.minCopies).candidates))
 		return report, ctx.Err()
 	}
 	state, err := wire.GetRecoveryState.Call(ctx, r.getShardLeader(shard), &wire.VolumeRequest{Shard: shard, VolumeId: volumeID})
@@ -205,7 +205,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64) (report R
 		return report, err
 	}
 	listed := r.collectEvidence(ctx, volumeID)
-	result := listed.decide(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.minCopies)
+	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.minCopies)
 	candidates := slices.DeleteFunc(result.candidates, func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard })
 	report.UnconfirmedFiles, report.WrongShardFiles = result.unconfirmedCount, int64(len(result.candidates)-len(candidates))
 	verified := r.verifyClaims(ctx, volumeID, listed, candidates)

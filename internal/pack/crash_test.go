@@ -149,7 +149,7 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 		m.placement, m.droppedPlacement = 0, max(m.droppedPlacement, placement)
 		return request, link.CodeOK
 	}
-	return func() error { f.runChores(); return nil }, link.CodeOK
+	return func() error { f.runBackgroundWork(); return nil }, link.CodeOK
 }
 
 func observeState(f *fixture, contents []testFile, before, after model) model {
@@ -202,7 +202,7 @@ func TestOneFailedOperationLosesNoAcknowledgedFile(t *testing.T) {
 			f.getPack(testVolume).pendingWork.retryTime = time.Time{}
 			if i == 1 || i == len(files)-1 {
 				_ = f.removeFile(files[0])
-				f.runChores()
+				f.runBackgroundWork()
 			}
 		}
 		f.expectTrue(len(acknowledged) >= len(files)-3, "failing operation %d left %d files", failedIndex, len(acknowledged))

@@ -66,7 +66,7 @@ type fixture struct {
 	isStaged           bool
 }
 
-// newFixture returns a store in memory whose background work runs only in runChores.
+// newFixture returns a store in memory whose background work runs only in runBackgroundWork.
 func newFixture(t reporter) *fixture {
 	f := &fixture{t: t, disk: newMemoryFileSystem(), dataDirectory: "data", volumeID: testVolume, placement: 1}
 	f.open()
@@ -114,7 +114,7 @@ func (f *fixture) losePower(seed uint64) {
 	f.open()
 }
 
-func (f *fixture) runChores() {
+func (f *fixture) runBackgroundWork() {
 	for _, p := range f.listPacks() {
 		p.maintain(context.Background())
 	}

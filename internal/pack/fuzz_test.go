@@ -35,7 +35,7 @@ func FuzzPack(fuzz *testing.F) {
 		f.restart()
 		f.storeFiles(added)
 		f.losePower(1)
-		f.runChores()
+		f.runBackgroundWork()
 		f.expectFiles(added)
 		for _, file := range files {
 			code := link.GetCode(f.verifyFile(file))

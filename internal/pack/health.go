@@ -40,13 +40,13 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
 	return &wire.PeerHealth{
 		Serving:          isServing,
-		Accepting:        isServing && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isQuotaTight(),
+		Accepting:        isServing && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
 		UsedBytes:        s.usedBytes.Load(),
 		InventoryVersion: s.inventoryVersion.Load(),
 	}
 }
 
-func (s *Store) isQuotaTight() bool {
+func (s *Store) isNearQuota() bool {
 	quotaBytes := s.quotaBytes.Load()
 	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
 }
@@ -68,7 +68,7 @@ func (s *Store) reserveBytes(size int64) error {
 
 // checkFreeBytes asks a disk that is far from full only once for each maxUncheckedBytes.
 func (s *Store) checkFreeBytes(size int64) error {
-	const maxUncheckedBytes, ampleFreeBytes = 4 << 20, 8 << 30
+	const maxUncheckedBytes, minUncheckedFreeBytes = 4 << 20, 8 << 30
 	if s.uncheckedBytes.Add(-size) >= 0 {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (s *Store) checkFreeBytes(size int64) error {
 	if err == nil && freeBytes < size+minFreeBytes {
 		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
 	}
-	if err == nil && freeBytes >= size+ampleFreeBytes {
+	if err == nil && freeBytes >= size+minUncheckedFreeBytes {
 		s.uncheckedBytes.Store(maxUncheckedBytes)
 	}
 	return nil
@@ -104,7 +104,7 @@ func (s *Store) setFailing(err error) {
 }
 
 func (s *Store) runProbes(ctx context.Context) {
-	syncTime, wasQuotaTight := time.Now().Add(rand.N(syncProbeInterval)), false
+	syncTime, wasNearQuota := time.Now().Add(rand.N(syncProbeInterval)), false
 	for probeTime := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
@@ -124,13 +124,13 @@ func (s *Store) runProbes(ctx context.Context) {
 			s.setFailing(s.probeDisk())
 		}
 		s.updateFreeSpace()
-		isQuotaTight := s.isQuotaTight()
-		if isQuotaTight && !wasQuotaTight {
+		isNearQuota := s.isNearQuota()
+		if isNearQuota && !wasNearQuota {
 			for _, p := range s.listPacks() {
 				s.scheduleMaintenance(p)
 			}
 		}
-		wasQuotaTight = isQuotaTight
+		wasNearQuota = isNearQuota
 	}
 }
 

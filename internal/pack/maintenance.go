@@ -231,8 +231,8 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	p.unlockCommits()
 	p.writeMu.RUnlock()
 
-	isWorthwhile := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isQuotaTight())
-	if !isWorthwhile && !pending.needsRewrite {
+	shouldCompact := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isNearQuota())
+	if !shouldCompact && !pending.needsRewrite {
 		return false, nil
 	}
 	delay := time.Duration(liveBytes/compactionBytesPerSecond) * time.Second

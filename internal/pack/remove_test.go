@@ -12,7 +12,7 @@ func TestSurplusCopyIsNotListedAsDeleted(t *testing.T) {
 	f.storeFiles(surplus, deleted)
 	f.expectCode(f.removeSurplusCopy(surplus), link.CodeOK)
 	f.expectCode(f.removeFile(deleted), link.CodeOK)
-	f.runChores()
+	f.runBackgroundWork()
 	f.restart()
 	f.expectCode(f.verifyFile(surplus), link.CodeNotFound)
 	listing, err := f.ListFiles(f.volumeID, 0)
@@ -45,7 +45,7 @@ func TestHigherPlacementRestoresSurplusCopy(t *testing.T) {
 			f.placement = 2
 			f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
 			f.expectCode(f.removeFile(file), link.CodeOK)
-			f.runChores()
+			f.runBackgroundWork()
 			f.restart()
 			f.placement = 3
 			f.expectCode(f.appendFile(file), link.CodeFenced)

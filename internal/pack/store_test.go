@@ -26,7 +26,7 @@ func TestInterleavedPartsSurviveCompaction(t *testing.T) {
 	for i, step := range steps {
 		if i == 3 {
 			f.expectCode(f.removeFile(removed), link.CodeOK)
-			f.runChores()
+			f.runBackgroundWork()
 			f.expectInventory()
 		}
 		isComplete, err := f.appendPart(step.file, step.part)
@@ -73,7 +73,7 @@ func TestDamagedCopyLeavesInventoryUntilReplaced(t *testing.T) {
 	f.expectCode(err, link.CodeOK)
 	f.expectCode(f.verifyFile(file), link.CodeCorrupt)
 	f.expectTrue(f.GetHealth().InventoryVersion == 1, "inventory version is %d", f.GetHealth().InventoryVersion)
-	f.runChores()
+	f.runBackgroundWork()
 	f.expectCode(f.getPack(testVolume).compact(t.Context()), link.CodeOK)
 	f.losePower(1)
 	f.expectInventory()
@@ -81,7 +81,7 @@ func TestDamagedCopyLeavesInventoryUntilReplaced(t *testing.T) {
 	f.expectCode(err, link.CodeOK)
 
 	f.storeFiles(file)
-	f.runChores()
+	f.runBackgroundWork()
 	f.losePower(2)
 	f.expectFiles(file)
 	f.expectInventory(1)
@@ -104,7 +104,7 @@ func TestOneFlippedByteLosesAtMostOneFile(t *testing.T) {
 		f.losePower(0)
 		f.flipByte(offset)
 		f.restart()
-		f.runChores()
+		f.runBackgroundWork()
 		lostCount := 0
 		for _, file := range files {
 			if code := link.GetCode(f.verifyFile(file)); code != link.CodeOK {
@@ -166,7 +166,7 @@ func TestQuotaRefusesAppendsButNotRemovals(t *testing.T) {
 	f.expectCode(f.appendFile(second), link.CodeFull)
 	f.expectTrue(!f.GetHealth().Accepting && f.GetHealth().Serving, "health is %v", f.GetHealth())
 	f.expectCode(f.removeFile(first), link.CodeOK)
-	f.runChores()
+	f.runBackgroundWork()
 	f.expectTrue(f.GetHealth().Accepting, "store does not accept after a removal")
 	f.storeFiles(second)
 }
@@ -188,7 +188,7 @@ func TestFullDiskServesRestartsAndRemoves(t *testing.T) {
 			f.expectCode(f.removeFile(file), link.CodeOK)
 		}
 		f.expectCode(f.DropVolume(testVolume+1, 1), link.CodeOK)
-		f.runChores()
+		f.runBackgroundWork()
 		freeBytes := f.disk.capacity - f.disk.computeAllocatedBytes()
 		f.expectTrue(freeBytes > 20*20_000, "%d bytes are free after the removals", freeBytes)
 		f.losePower(1)
@@ -215,7 +215,7 @@ func TestRestoredPackIsReloadedBeforeAnyAcknowledgement(t *testing.T) {
 	f.storeFiles(second)
 	f.expectCode(os.WriteFile(path, backup, 0o600), link.CodeOK)
 	f.expectCode(f.appendFile(makeFile(3, 3, 100)), link.CodeUnavailable)
-	f.runChores()
+	f.runBackgroundWork()
 	f.expectInventory(1)
 	f.expectTrue(f.GetHealth().InventoryVersion > 0, "inventory version is unchanged")
 	f.storeFiles(second)
@@ -250,7 +250,7 @@ func TestReadsAndInspectDuringAppendsRemovalsAndCompaction(t *testing.T) {
 			}
 		})
 	}
-	repeat(func() error { f.runChores(); return nil })
+	repeat(func() error { f.runBackgroundWork(); return nil })
 	repeat(func() error { return f.verifyFile(kept) })
 	repeat(func() error {
 		copies, err := Inspect(f.dataDirectory)
@@ -274,7 +274,7 @@ func TestReadsAndInspectDuringAppendsRemovalsAndCompaction(t *testing.T) {
 	writers.Wait()
 	close(done)
 	others.Wait()
-	f.runChores()
+	f.runBackgroundWork()
 	f.expectTrue(f.GetHealth().InventoryVersion == 0, "a read reported damage")
 	info, err := os.Stat(f.getPack(testVolume).path)
 	f.expectTrue(err == nil && info.Size() < 110_000, "pack is %v, %v", info, err)
