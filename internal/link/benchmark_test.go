@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func readProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -68,8 +70,8 @@ func BenchmarkHandshake(b *testing.B) {
 	for b.Loop() {
 		conn := dialServer(b, address, Options{})
 		_, err := conn.Call(b.Context(), Request{})
-		requireNoError(b, err)
-		requireNoError(b, conn.Close())
+		testutil.RequireNoError(b, err)
+		testutil.RequireNoError(b, conn.Close())
 	}
 	b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 }
@@ -92,7 +94,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 			address, before := startServer(b, options), measureLiveBytes()
 			for range connectionCount {
 				_, err := dialServer(b, address, options).Call(b.Context(), Request{Payload: make([]byte, size)})
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 			}
 			b.ReportMetric((measureLiveBytes()-before)/(2*connectionCount)/1024, "KiB/end")
 			b.ReportMetric(0, "ns/op")

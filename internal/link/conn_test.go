@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 type textMessage = wrapperspb.StringValue
@@ -48,7 +50,7 @@ func TestConcurrentCallsWithCancellation(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	waitUntil(t, "every slot and queued byte is released", func() bool {
+	testutil.WaitUntil(t, "every slot and queued byte is released", func() bool {
 		return countAdmitted(client) == 0 && countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0
 	})
 }
@@ -100,7 +102,7 @@ func TestMethodsBehaveEquallyInProcessAndRemotely(t *testing.T) {
 
 			sent := []byte{1}
 			response, received, err := testMethod.CallWithPayload(ctx, caller, nil, sent)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if sent[0] != 1 || received[0] != 2 || response.Value != fmt.Sprint(name == "remote") {
 				t.Errorf("sent %v, received %v, handler has a connection: %s", sent, received, response.Value)
 			}
@@ -143,19 +145,19 @@ func TestConcurrencyLimitAdmitsOtherMethods(t *testing.T) {
 			results <- err
 		}()
 	}
-	waitUntil(t, "both calls are admitted", func() bool { return countAdmitted(server) == 2 })
+	testutil.WaitUntil(t, "both calls are admitted", func() bool { return countAdmitted(server) == 2 })
 	_, err := client.Call(t.Context(), Request{Method: 1})
 	requireCode(t, err, CodeOverloaded)
 	_, err = client.Call(t.Context(), Request{Method: 2})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
-	requireNoError(t, server.Close())
+	testutil.RequireNoError(t, server.Close())
 	for range 2 {
 		if err := <-results; !IsTransportError(err) {
 			t.Errorf("call on a closed connection returned %v", err)
 		}
 	}
-	waitUntil(t, "the handlers are cancelled", func() bool { return countAdmitted(server) == 0 })
+	testutil.WaitUntil(t, "the handlers are cancelled", func() bool { return countAdmitted(server) == 0 })
 }
 
 func TestPausedRemoteBlocksNoCaller(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestSendDelayDelaysEveryCallAndKeepsItsBytes(t *testing.T) {
@@ -16,7 +18,7 @@ func TestSendDelayDelaysEveryCallAndKeepsItsBytes(t *testing.T) {
 	for _, size := range []int{1, 4 << 20} {
 		payload, start := generateBytes(1, size), time.Now()
 		response, err := client.Call(t.Context(), Request{Method: 1, Payload: payload})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if elapsed := time.Since(start); elapsed < delay || !bytes.Equal(response.Payload, payload) {
 			t.Errorf("a call of %d bytes returned %d bytes after %v; expected the same bytes after at least %v", size, len(response.Payload), elapsed, delay)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const testTimeout = 30 * time.Second
@@ -31,13 +32,6 @@ func generateBytes(seed byte, size int) []byte {
 	return data
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireCode(t testing.TB, err error, expected Code) {
 	t.Helper()
 	if GetCode(err) != expected {
@@ -45,19 +39,10 @@ func requireCode(t testing.TB, err error, expected Code) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func listenOn(t testing.TB, address string) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -89,7 +74,7 @@ func startServer(t testing.TB, options Options) (address string) {
 func dialServer(t testing.TB, address string, options Options) *Conn {
 	t.Helper()
 	conn, err := Dial(t.Context(), address, testAuthority.NewClientTLS(), options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }

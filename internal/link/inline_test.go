@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 type sizeMessage = wrapperspb.Int64Value
@@ -65,7 +66,7 @@ func TestPooledResponsesWithCancellation(t *testing.T) {
 			})
 		}
 		workers.Wait()
-		waitUntil(t, "every slot and queued byte is released", func() bool { return countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0 })
+		testutil.WaitUntil(t, "every slot and queued byte is released", func() bool { return countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0 })
 	}
 	if inlineCount.Load() == 0 || ordinaryCount.Load() == 0 {
 		t.Errorf("%d calls were served inline and %d were not; expected some of each", inlineCount.Load(), ordinaryCount.Load())
@@ -94,7 +95,7 @@ func connectRawClient(t *testing.T, options Options) (*Conn, *tls.Conn) {
 	opened := make(chan *Conn, 1)
 	options.OnOpen = func(conn *Conn) { opened <- conn }
 	stream, err := tls.Dial("tcp", startServer(t, options), prepareConfig(testAuthority.NewClientTLS()))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = stream.NetConn().Close() })
 	return <-opened, stream
 }
@@ -102,7 +103,7 @@ func connectRawClient(t *testing.T, options Options) (*Conn, *tls.Conn) {
 func TestFullSocketBlocksNoCaller(t *testing.T) {
 	conn, _ := connectRawClient(t, Options{})
 	payload := make([]byte, 60<<10) // One batch, which its caller writes.
-	waitUntil(t, "a request stays queued", func() bool {
+	testutil.WaitUntil(t, "a request stays queued", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		lastSend := conn.transport.lastSend.Load()
@@ -131,24 +132,24 @@ func TestFullSocketDoesNotBlockReader(t *testing.T) {
 		requests, cancels = request.appendFrame(requests, 0), append(cancels, byte(frameCancel), 0, 0, 4, 0, 0, 0, callID)
 	}
 	_, err := stream.Write(requests)
-	requireNoError(t, err)
-	waitUntil(t, "every request is served", func() bool { return servedCount.Load() == requestCount })
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "every request is served", func() bool { return servedCount.Load() == requestCount })
 	_, err = stream.Write(cancels)
-	requireNoError(t, err)
-	waitUntil(t, "every response is dropped", func() bool { return countAdmitted(conn) == 0 })
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "every response is dropped", func() bool { return countAdmitted(conn) == 0 })
 }
 
 func TestRecordsBetweenBatchesAreBoundedAndKeepTheirOrder(t *testing.T) {
 	transport := newTransport(newSilentSocket(t))
 	transport.isBatching = true
 	_, err := transport.Write([]byte("update,"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := transport.Write(make([]byte, maxPendingRecordBytes)); !errors.Is(err, errTooManyRecords) {
 		t.Errorf("write past the limit returned %v", err)
 	}
 	next := new(batch)
 	next.appendBytes([]byte("batch"))
-	requireNoError(t, transport.startBatch(transport, next))
+	testutil.RequireNoError(t, transport.startBatch(transport, next))
 	if actual := string(transport.unsent); actual != "update,batch" {
 		t.Errorf("unsent bytes are %q", actual)
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func newTestPool(t *testing.T) *Pool {
@@ -47,10 +49,10 @@ func TestPoolSharesOneConnectionAndRedials(t *testing.T) {
 	}
 
 	isDown.Store(true)
-	requireNoError(t, (<-opened).Close())
+	testutil.RequireNoError(t, (<-opened).Close())
 	requireCode(t, call(), CodeUnavailable)
 	isDown.Store(false)
-	waitUntil(t, "the pool has redialed", func() bool { return call() == nil })
+	testutil.WaitUntil(t, "the pool has redialed", func() bool { return call() == nil })
 
 	pool.Close()
 	if err := call(); !errors.Is(err, net.ErrClosed) {
@@ -76,7 +78,7 @@ func TestPoolDoesNotWaitForAddressKnownToBeDown(t *testing.T) {
 	}
 
 	serveOn(t, listener, acceptWith(Options{Handler: echoHandler}))
-	waitUntil(t, "the pool has connected", func() bool {
+	testutil.WaitUntil(t, "the pool has connected", func() bool {
 		_, err := caller.Call(t.Context(), Request{})
 		return err == nil
 	})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // TestUplink saturates two connections in virtual time, one with foreground and one with background requests.
@@ -80,6 +82,6 @@ func TestPausedConnectionDoesNotHoldUplink(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 1100*time.Millisecond)
 		defer cancel()
 		_, err := active.Call(ctx, Request{Payload: make([]byte, 100e3), Background: true})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	})
 }
