@@ -14,11 +14,11 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	meanFileSize = 1_500_000
 	// permutationFactor is a prime above every file count, so multiplying by it permutes the indexes.
 	permutationFactor = 4_294_967_291
 	maxRecordCount    = 2_000_000_000
@@ -75,7 +75,7 @@ func (l *shardLayout) getFile(index uint64) (file *wire.FileEntry, volumeIndex u
 	binary.BigEndian.PutUint32(id[:], uint32(index*(1<<32/shardCount)/l.FileCount*shardCount)+l.Shard)
 	position := index * permutationFactor % l.FileCount
 	return &wire.FileEntry{
-		FileId: id[:], Generation: position/l.VolumeCount + 1, SealedSize: crypt.ComputeSealedSize(int64(-math.Log(uniform) * meanFileSize)),
+		FileId: id[:], Generation: position/l.VolumeCount + 1, SealedSize: crypt.ComputeSealedSize(int64(-math.Log(uniform) * archive.MeanFileSize)),
 	}, position % l.VolumeCount
 }
 

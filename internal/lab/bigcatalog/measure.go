@@ -11,10 +11,11 @@ import (
 	"sync"
 	"time"
 
-	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
-
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 	operationTimeout = 30 * time.Second
 	failureDelay     = 50 * time.Millisecond
 	// uploadSize makes a volume of 256 MiB hold as many files as the archive's do.
-	uploadSize = meanFileSize
+	uploadSize = archive.MeanFileSize
 )
 
 var errWrongAnswer = errors.New("wrong answer")
@@ -67,12 +68,15 @@ func (r *MeasureReport) Err() error {
 
 // WriteSummary prints the report for a person.
 func (r *MeasureReport) WriteSummary(writer io.Writer) error {
-	writeRow := func(label string, o *OperationReport) error {
-		_, err := fmt.Fprintf(writer, "%-20s%.0f/s; p50 %.1f ms, p99 %.1f ms, max %.0f ms; %d errors, %d wrong answers %s\n",
-			label, o.PerSecond, o.P50Milliseconds, o.P99Milliseconds, o.MaxMilliseconds, o.ErrorCount, o.WrongCount, o.FirstError)
-		return err
-	}
-	return errors.Join(writeRow("Lookups", &r.Lookups), writeRow("Commits", &r.Commits))
+	var table summary.Table
+	r.Lookups.addRow(&table, "Lookups")
+	r.Commits.addRow(&table, "Commits")
+	return table.WriteRows(writer)
+}
+
+func (o *OperationReport) addRow(table *summary.Table, label string) {
+	table.AddRow(label, "%.0f/s; p50 %.1f ms, p99 %.1f ms, max %.0f ms; %d errors, %d wrong answers %s",
+		o.PerSecond, o.P50Milliseconds, o.P99Milliseconds, o.MaxMilliseconds, o.ErrorCount, o.WrongCount, o.FirstError)
 }
 
 // Measure looks up uniformly chosen generated records and checks each answer. It also commits new records as a gateway
@@ -170,18 +174,18 @@ func commitRecord(ctx context.Context, servers *remote.Servers) error {
 	return response.Results[0].Status.DecodeError()
 }
 
-func runClients(ctx context.Context, clientCount int, duration time.Duration, operate func(context.Context) error) OperationReport {
+func runClients(ctx context.Context, clientCount int, duration time.Duration, runOperation func(context.Context) error) OperationReport {
 	var (
 		group sync.WaitGroup
 		mutex sync.Mutex
 	)
 	report := OperationReport{CountsBySecond: make([]int64, (duration+time.Second-1)/time.Second)}
-	latencies := hdrhistogram.New(1, 2*operationTimeout.Microseconds(), 3)
+	latencies := stats.NewHistogram(3)
 	start := time.Now()
-	record := func(latency time.Duration, err error) {
+	recordResult := func(latency time.Duration, err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		_ = latencies.RecordValue(min(latency, operationTimeout).Microseconds()) // The value is within range.
+		latencies.RecordLatency(min(latency, operationTimeout))
 		switch elapsed := time.Since(start); {
 		case errors.Is(err, errWrongAnswer):
 			report.WrongCount++
@@ -199,9 +203,9 @@ func runClients(ctx context.Context, clientCount int, duration time.Duration, op
 		group.Go(func() {
 			for now := time.Now(); now.Sub(start) < duration && ctx.Err() == nil; now = time.Now() {
 				callContext, cancel := context.WithTimeout(ctx, operationTimeout)
-				err := operate(callContext)
+				err := runOperation(callContext)
 				cancel()
-				if record(time.Since(now), err); err != nil {
+				if recordResult(time.Since(now), err); err != nil {
 					time.Sleep(failureDelay)
 				}
 			}
@@ -209,8 +213,7 @@ func runClients(ctx context.Context, clientCount int, duration time.Duration, op
 	}
 	group.Wait()
 	report.PerSecond = float64(report.Count) / duration.Seconds()
-	report.P50Milliseconds = float64(latencies.ValueAtPercentile(50)) / 1000
-	report.P99Milliseconds = float64(latencies.ValueAtPercentile(99)) / 1000
-	report.MaxMilliseconds = float64(latencies.Max()) / 1000
+	percentiles := latencies.ComputePercentiles()
+	report.P50Milliseconds, report.P99Milliseconds, report.MaxMilliseconds = percentiles.P50, percentiles.P99, percentiles.Max
 	return report
 }

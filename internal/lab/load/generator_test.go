@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -178,27 +177,6 @@ func TestContentIsFreshAndSizesAreSeeded(t *testing.T) {
 	}
 	if ratio := float64(totalSize) / sampleCount / DefaultMeanFileSize; math.Abs(ratio-1) > 0.03 || maxSize < 50*DefaultMeanFileSize {
 		t.Errorf("mean size is %v of the expected one, and the maximum is %d", ratio, maxSize)
-	}
-}
-
-func TestSampleZipfMatchesDistribution(t *testing.T) {
-	const rankCount, sampleCount = 10, 100_000
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, exponent := range []float64{0, 0.5, 0.9, 1, 2} {
-		var counts [rankCount]float64
-		for range sampleCount {
-			counts[SampleZipf(random, rankCount, exponent)]++
-		}
-		var totalWeight float64
-		for index := range counts {
-			totalWeight += math.Pow(float64(index+1), -exponent)
-		}
-		for index, count := range counts {
-			expected := sampleCount * math.Pow(float64(index+1), -exponent) / totalWeight
-			if math.Abs(count-expected) > 5*math.Sqrt(expected) {
-				t.Errorf("exponent %v: index %d has %v samples; expected %.0f", exponent, index, count, expected)
-			}
-		}
 	}
 }
 

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 
-	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
 // Merge adds the report of another slice of the same run. Counts, rates and overall percentiles are exact. An hour's
 // percentiles and the schedule lag become those of the worse slice, and the cluster's figures come from the slice that
-// sampled them.
+// sampled them. It may modify other.
 func (r *Report) Merge(other *Report) error {
 	if len(r.Hours) == 0 || len(r.Hours) != len(other.Hours) || r.HourSeconds != other.HourSeconds {
 		return fmt.Errorf("loads of %d hours of %v s and of %d hours of %v s are not slices of one run", len(r.Hours), r.HourSeconds, len(other.Hours), other.HourSeconds)
@@ -20,9 +20,9 @@ func (r *Report) Merge(other *Report) error {
 	if other.StatusSampleCount > 0 {
 		*r, *other = *other, *r
 	}
-	readLatency, readErr := mergeHistograms(r.ReadHistogram, other.ReadHistogram)
-	uploadLatency, uploadErr := mergeHistograms(r.UploadHistogram, other.UploadHistogram)
-	if err := errors.Join(readErr, uploadErr); err != nil {
+	readLatency, uploadLatency := stats.NewHistogram(runLatencyDigits), stats.NewHistogram(runLatencyDigits)
+	err := errors.Join(readLatency.MergeEncoded(r.ReadHistogram, other.ReadHistogram), uploadLatency.MergeEncoded(r.UploadHistogram, other.UploadHistogram))
+	if err != nil {
 		return err
 	}
 	answeredCount, otherAnsweredCount := r.countAnsweredReads(), other.countAnsweredReads()
@@ -63,18 +63,6 @@ func addCounts(terms ...map[string]int64) map[string]int64 {
 		}
 	}
 	return sums
-}
-
-func mergeHistograms(encodings ...string) (*hdrhistogram.Histogram, error) {
-	merged := newHistogram(3)
-	for _, encoding := range encodings {
-		histogram, err := hdrhistogram.Decode([]byte(encoding))
-		if err != nil {
-			return nil, fmt.Errorf("decode latency histogram: %w", err)
-		}
-		merged.Merge(histogram)
-	}
-	return merged, nil
 }
 
 // Merge adds the preload of another slice, which ran at the same time.

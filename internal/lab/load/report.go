@@ -6,6 +6,9 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 )
 
 // Violations counts broken promises.
@@ -93,29 +96,56 @@ type Report struct {
 	RepairBytes        int64            `json:"repair_bytes"`
 }
 
+// sumHours derives the totals and the miss rates from the hours' counts.
+func (r *Report) sumHours() {
+	r.ReadCount, r.MissCount, r.UploadCount, r.RefusedUploadCount, r.WorstHour = 0, 0, 0, 0, 0
+	for index := range r.Hours {
+		hour := &r.Hours[index]
+		hour.MissRate = stats.DivideOrZero(hour.MissCount, hour.ReadCount)
+		r.ReadCount += hour.ReadCount
+		r.MissCount += hour.MissCount
+		r.UploadCount += hour.UploadCount
+		r.RefusedUploadCount += hour.RefusedUploadCount
+		if hour.MissCount > r.Hours[r.WorstHour].MissCount {
+			r.WorstHour = index
+		}
+	}
+	r.WorstHourMissRate = r.Hours[r.WorstHour].MissRate
+	r.MissRate = stats.DivideOrZero(r.MissCount, r.ReadCount)
+	r.RefusedUploadShare = stats.DivideOrZero(r.RefusedUploadCount, r.UploadCount)
+}
+
+// setLatencies stores the histograms and their percentiles.
+func (r *Report) setLatencies(readLatency, uploadLatency stats.Histogram) (err error) {
+	reads, uploads := readLatency.ComputePercentiles(), uploadLatency.ComputePercentiles()
+	r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds = reads.P50, reads.P99, reads.P999, reads.Max
+	r.UploadP50Milliseconds, r.UploadP99Milliseconds = uploads.P50, uploads.P99
+	if r.ReadHistogram, err = readLatency.Encode(); err != nil {
+		return err
+	}
+	r.UploadHistogram, err = uploadLatency.Encode()
+	return err
+}
+
 // WriteSummary prints the report for a person, with the miss rate and repair bytes last.
 func (r *Report) WriteSummary(writer io.Writer) error {
-	var text strings.Builder
-	addRow := func(label, format string, values ...any) {
-		fmt.Fprintf(&text, "%-20s%s\n", label, fmt.Sprintf(format, values...))
-	}
-	addRow("Reads", "%d in %.0f s (%.0f/s in time), %.1f%% from cache", r.ReadCount, r.Seconds, r.ReadsPerSecond, 100*r.CacheHitRate)
-	addRow("Read latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.0f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
-	addRow("Uploads", "%d, %d refused%s; p50 %.1f ms, p99 %.1f ms", r.UploadCount, r.RefusedUploadCount, formatCounts(r.RefusalCauses), r.UploadP50Milliseconds, r.UploadP99Milliseconds)
-	addRow("Violations", "%d%s", r.Count, formatCounts(r.CountByKind))
+	var table summary.Table
+	table.AddRow("Reads", "%d in %.0f s (%.0f/s in time), %.1f%% from cache", r.ReadCount, r.Seconds, r.ReadsPerSecond, 100*r.CacheHitRate)
+	table.AddRow("Read latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.0f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
+	table.AddRow("Uploads", "%d, %d refused%s; p50 %.1f ms, p99 %.1f ms", r.UploadCount, r.RefusedUploadCount, formatCounts(r.RefusalCauses), r.UploadP50Milliseconds, r.UploadP99Milliseconds)
+	table.AddRow("Violations", "%d%s", r.Count, formatCounts(r.CountByKind))
 	if r.StatusSampleCount > 0 {
-		addRow("Stored", "%s in %d files; %s written in all copies", formatBytes(r.StoredBytes), r.FileCount, formatBytes(r.WrittenBytesTotal))
-		addRow("Copies per file", "%.2f mean, %d max", r.CopiesPerFile, r.MaxCountedCopies)
-		addRow("Unreachable files", "%.4f%% mean, %.4f%% worst", 100*r.MeanUnreachableShare, 100*r.WorstUnreachableShare)
+		table.AddRow("Stored", "%s in %d files; %s written in all copies", formatBytes(r.StoredBytes), r.FileCount, formatBytes(r.WrittenBytesTotal))
+		table.AddRow("Copies per file", "%.2f mean, %d max", r.CopiesPerFile, r.MaxCountedCopies)
+		table.AddRow("Unreachable files", "%.4f%% mean, %.4f%% worst", 100*r.MeanUnreachableShare, 100*r.WorstUnreachableShare)
 	}
-	addRow("Miss rate", "%.6f, %d misses%s; %.6f in the worst hour (%d)", r.MissRate, r.MissCount, formatCounts(r.MissCauses), r.WorstHourMissRate, r.WorstHour)
+	table.AddRow("Miss rate", "%.6f, %d misses%s; %.6f in the worst hour (%d)", r.MissRate, r.MissCount, formatCounts(r.MissCauses), r.WorstHourMissRate, r.WorstHour)
 	if r.StatusSampleCount > 0 {
-		addRow("Repair bytes", "%d (%s), and %s to complete initial copies", r.RepairBytes, formatBytes(r.RepairBytes), formatBytes(r.CompletionBytes))
+		table.AddRow("Repair bytes", "%d (%s), and %s to complete initial copies", r.RepairBytes, formatBytes(r.RepairBytes), formatBytes(r.CompletionBytes))
 	} else {
-		addRow("Repair bytes", "unknown: every request for /v1/status failed")
+		table.AddRow("Repair bytes", "unknown: every request for /v1/status failed")
 	}
-	_, err := io.WriteString(writer, text.String())
-	return err
+	return table.WriteRows(writer)
 }
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
 const (
@@ -14,23 +17,9 @@ const (
 	maxProgressInterval  = 10 * time.Second
 )
 
-// Status is the part of /v1/status that the lab uses.
-type Status struct {
-	PeersOnline          int64   `json:"peers_online"`
-	FileCount            int64   `json:"file_count"`
-	StoredBytes          int64   `json:"stored_bytes"`
-	RepairBytesTotal     int64   `json:"repair_bytes_total"`
-	CompletionBytesTotal int64   `json:"completion_bytes_total"`
-	WrittenBytesTotal    int64   `json:"written_bytes_total"`
-	UnreachableFiles     int64   `json:"unreachable_files"`
-	MeanCountedCopies    float64 `json:"mean_counted_copies"`
-	MaxCountedCopies     int64   `json:"max_counted_copies"`
-	OverLimitFiles       int64   `json:"over_limit_files"`
-}
-
 // FetchStatus returns the cluster's current status.
-func (g *Generator) FetchStatus() (Status, error) {
-	var status Status
+func (g *Generator) FetchStatus() (client.Status, error) {
+	var status client.Status
 	err := g.FetchJSON("/v1/status", &status)
 	return status, err
 }
@@ -76,7 +65,7 @@ func (r *recorder) sampleStatus(g *Generator) {
 		report.WrittenBytes += max(status.WrittenBytesTotal-previous.WrittenBytesTotal, 0)
 	}
 	r.previousStatus = &status
-	unreachableShare := computeRatio(status.UnreachableFiles, status.FileCount)
+	unreachableShare := stats.DivideOrZero(status.UnreachableFiles, status.FileCount)
 	r.unreachableShareSum += unreachableShare
 	hour.PeersOnline = status.PeersOnline
 	hour.WorstUnreachableShare = max(hour.WorstUnreachableShare, unreachableShare)
@@ -101,7 +90,7 @@ func (r *recorder) listProgressAttributes() []any {
 	}
 	attributes := []any{
 		"hour", fmt.Sprintf("%d/%d", r.getHourIndex(time.Now()), len(r.report.Hours)), "reads", readCount, "misses", missCount,
-		"p99_ms", fmt.Sprintf("%.1f", getPercentileMilliseconds(r.readLatency, 99)), "uploads", uploadCount, "refused", refusedCount,
+		"p99_ms", fmt.Sprintf("%.1f", r.readLatency.ComputePercentile(99)), "uploads", uploadCount, "refused", refusedCount,
 	}
 	if r.previousStatus != nil {
 		attributes = append(attributes, "peers_online", r.previousStatus.PeersOnline, "repair_bytes", r.report.RepairBytes)

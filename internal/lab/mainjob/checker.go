@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
@@ -88,16 +89,8 @@ func (c *checker) startAcknowledgementChecks(ctx context.Context) (stop func()) 
 	}
 }
 
-// storedCopy is one entry of a file's /copies.
-type storedCopy struct {
-	Peer       string `json:"peer"`
-	ChurnGroup string `json:"churn_group"`
-}
-
-func (c *checker) listCopies(hash [32]byte) ([]storedCopy, error) {
-	var answer struct {
-		Copies []storedCopy `json:"copies"`
-	}
+func (c *checker) listCopies(hash [32]byte) ([]client.Copy, error) {
+	var answer client.CopyList
 	err := c.generator.FetchJSON(fmt.Sprintf("/v1/files/%x/copies", hash), &answer)
 	return answer.Copies, err
 }
@@ -105,7 +98,7 @@ func (c *checker) listCopies(hash [32]byte) ([]storedCopy, error) {
 func (c *checker) checkAcknowledgement(hash [32]byte) {
 	copies, err := c.listCopies(hash)
 	// A 404 lists no copy of an acknowledged file, and fails the check below.
-	if statusError := (*load.StatusError)(nil); err != nil && (!errors.As(err, &statusError) || statusError.Code != http.StatusNotFound) {
+	if statusError, ok := errors.AsType[*load.StatusError](err); err != nil && (!ok || statusError.Code != http.StatusNotFound) {
 		c.report.AcknowledgementErrorCount++
 		return
 	}

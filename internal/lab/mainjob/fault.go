@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -13,8 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -53,14 +55,13 @@ type FaultReport struct {
 	MaxMilliseconds  float64 `json:"max_ms"`
 }
 
-func (r *FaultReport) writeSummary(writer io.Writer) error {
+func (r *FaultReport) addRow(table *summary.Table) {
 	label, subject := "Fault "+r.Fault, fmt.Sprintf("%d nodes", r.NodeCount)
 	if r.IsRecovery {
 		label, subject = "", "recovery"
 	}
-	_, err := fmt.Fprintf(writer, "%-20s%s; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder\n",
-		label, subject, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
-	return err
+	table.AddRow(label, "%s; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder",
+		subject, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
 }
 
 // faultPeriod records the reads during one fault, or during the recovery from it.
@@ -198,15 +199,15 @@ func applyToNodes(names []string, apply func(name string) error) error {
 
 // buildReport decides reachability from the replay's own record of running peers. A file whose holders cannot be
 // listed counts as reachable.
-func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]storedCopy, error)) FaultReport {
-	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte][]storedCopy{}
+func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]client.Copy, error)) FaultReport {
+	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte][]client.Copy{}
 	for _, read := range p.slowReads {
 		copies, isKnown := copiesByHash[read.Hash]
 		if !isKnown {
 			copies, _ = listCopies(read.Hash)
 			copiesByHash[read.Hash] = copies
 		}
-		isReachable := len(copies) == 0 || slices.ContainsFunc(copies, func(stored storedCopy) bool {
+		isReachable := len(copies) == 0 || slices.ContainsFunc(copies, func(stored client.Copy) bool {
 			return p.runningPeers[stored.Peer] && !slices.Contains(p.nodeNames, stored.Peer)
 		})
 		if !isReachable {
@@ -218,11 +219,8 @@ func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]storedCopy, 
 		}
 		p.latencies = append(p.latencies, max(read.Latency, slowReadLatency))
 	}
-	if report.ReadCount = len(p.latencies); report.ReadCount > 0 {
-		slices.Sort(p.latencies)
-		getMilliseconds := func(index int) float64 { return 1000 * p.latencies[index].Seconds() }
-		report.P99Milliseconds, report.P999Milliseconds = getMilliseconds(report.ReadCount*99/100), getMilliseconds(report.ReadCount*999/1000)
-		report.MaxMilliseconds = getMilliseconds(report.ReadCount - 1)
-	}
+	percentiles := stats.ComputePercentiles(p.latencies)
+	report.ReadCount = len(p.latencies)
+	report.P99Milliseconds, report.P999Milliseconds, report.MaxMilliseconds = percentiles.P99, percentiles.P999, percentiles.Max
 	return report
 }

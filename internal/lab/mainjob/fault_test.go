@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 )
 
@@ -22,12 +23,12 @@ func TestFaultReportOmitsOnlyReadsWithoutAReachableHolder(t *testing.T) {
 	} {
 		period.recordRead(read)
 	}
-	actual := period.buildReport(func(hash [32]byte) ([]storedCopy, error) {
+	actual := period.buildReport(func(hash [32]byte) ([]client.Copy, error) {
 		switch hash[0] {
 		case unreachable:
-			return []storedCopy{{Peer: "paused"}, {Peer: "offline"}}, nil
+			return []client.Copy{{Peer: "paused"}, {Peer: "offline"}}, nil
 		case reachable:
-			return []storedCopy{{Peer: "paused"}, {Peer: "running"}}, nil
+			return []client.Copy{{Peer: "paused"}, {Peer: "running"}}, nil
 		}
 		return nil, errors.New("unavailable")
 	})

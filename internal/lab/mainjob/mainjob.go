@@ -18,6 +18,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -84,16 +85,15 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	if err := r.Replay.WriteSummary(writer); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(writer, "%-20s%d acknowledged files read back, %d unreadable\n%-20s%d acknowledgements; %d disk scans found at most %d copies of a file (limit %d)\n",
-		"Audit", r.Audit.FileCount, r.Audit.UnreadableCount,
-		"Checks", r.Checks.AcknowledgementCount, r.Checks.DiskScanCount, r.Checks.MaxCopiesOnDisk, r.Options.Replay.Settings.GetCopyLimit())
-	if err != nil {
-		return err
-	}
+	var table summary.Table
+	table.AddRow("Audit", "%d acknowledged files read back, %d unreadable", r.Audit.FileCount, r.Audit.UnreadableCount)
+	table.AddRow("Checks", "%d acknowledgements; %d disk scans found at most %d copies of a file (limit %d)",
+		r.Checks.AcknowledgementCount, r.Checks.DiskScanCount, r.Checks.MaxCopiesOnDisk, r.Options.Replay.Settings.GetCopyLimit())
 	for _, fault := range r.Faults {
-		if err := fault.writeSummary(writer); err != nil {
-			return err
-		}
+		fault.addRow(&table)
+	}
+	if err := table.WriteRows(writer); err != nil {
+		return err
 	}
 	return r.Report.WriteSummary(writer)
 }

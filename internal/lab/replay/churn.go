@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
@@ -242,12 +242,8 @@ func (d *churnDriver) buildReport() Report {
 		EventCounts: d.counts,
 	}
 	report.describePeers(d.plan)
-	if count := len(d.lags); count > 0 {
-		slices.Sort(d.lags)
-		report.EventLagP50Milliseconds = 1000 * d.lags[count/2].Seconds()
-		report.EventLagP99Milliseconds = 1000 * d.lags[count*99/100].Seconds()
-		report.EventLagMaxMilliseconds = 1000 * d.lags[count-1].Seconds()
-	}
+	lags := stats.ComputePercentiles(d.lags)
+	report.EventLagP50Milliseconds, report.EventLagP99Milliseconds, report.EventLagMaxMilliseconds = lags.P50, lags.P99, lags.Max
 	return report
 }
 

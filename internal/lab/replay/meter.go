@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
@@ -43,9 +44,9 @@ func (s *StableShares) add(other *StableShares) {
 	s.TotalReadCount += other.TotalReadCount
 	s.ReadBytes += other.ReadBytes
 	s.TotalReadBytes += other.TotalReadBytes
-	s.ReadBytesShare = float64(s.ReadBytes) / float64(max(s.TotalReadBytes, 1))
-	s.StoredShare = float64(s.StoredBytes) / float64(max(s.TotalStoredBytes, 1))
-	s.ReadShare = float64(s.ReadCount) / float64(max(s.TotalReadCount, 1))
+	s.ReadBytesShare = stats.DivideOrZero(s.ReadBytes, s.TotalReadBytes)
+	s.StoredShare = stats.DivideOrZero(s.StoredBytes, s.TotalStoredBytes)
+	s.ReadShare = stats.DivideOrZero(s.ReadCount, s.TotalReadCount)
 }
 
 // peerMeter measures a slice's peers from outside. The cluster's first nodes are parallel to the plan's peers.

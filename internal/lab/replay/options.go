@@ -17,16 +17,15 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	day = 24 * time.Hour
-	// archiveMeanFileSize is the mean file size for which the default volume size is chosen.
-	archiveMeanFileSize = 1_500_000
-	minVolumeBytes      = 64 << 10
-	maxTraceDays        = 3650
+	day            = 24 * time.Hour
+	minVolumeBytes = 64 << 10
+	maxTraceDays   = 3650
 
 	metadataFileName = "replay.json"
 	metadataVersion  = 1
@@ -81,7 +80,7 @@ func NewDefaultOptions() Options {
 // ScaleVolumeBytes returns the maximum volume size that holds as many files of meanFileSize as the archive's volumes do.
 func ScaleVolumeBytes(meanFileSize int64) int64 {
 	defaultBytes := wire.NewDefaultSettings().MaxVolumeBytes
-	return max(minVolumeBytes, defaultBytes*min(meanFileSize, archiveMeanFileSize)/archiveMeanFileSize)
+	return max(minVolumeBytes, defaultBytes*min(meanFileSize, archive.MeanFileSize)/archive.MeanFileSize)
 }
 
 // Validate returns an error that names the first parameter that is out of range.

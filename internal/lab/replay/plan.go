@@ -9,15 +9,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const (
-	unlabelledNetworkPrefix = "unlabelled-"
-	stablePercent           = 5
-)
+const unlabelledNetworkPrefix = "unlabelled-"
 
 // plan is everything that a replay does to its peers. It depends only on the trace and the options.
 type plan struct {
@@ -55,13 +53,13 @@ func buildPlan(source *trace.Trace, options *Options) (*plan, error) {
 	if p.end > source.Duration || p.start >= p.end {
 		return nil, fmt.Errorf("warm-up days %v and hours %v do not fit in the trace's %.2f days", options.WarmupDays, options.Hours, source.Duration.Hours()/24)
 	}
-	members := p.listMembers(source)
+	members := source.ListMembers(p.start, p.end)
 	if len(members) == 0 {
 		return nil, fmt.Errorf("the trace has no member between %v and %v", p.start, p.end)
 	}
 	for sampleCount := len(source.Peers); len(members) < options.PeerCount; {
 		sampleCount = sampleCount*options.PeerCount/len(members) + 1
-		members, p.isResampled = p.listMembers(source.Resample(sampleCount, options.Seed)), true
+		members, p.isResampled = source.Resample(sampleCount, options.Seed).ListMembers(p.start, p.end), true
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
@@ -86,7 +84,7 @@ func (p *plan) markStablePeers() {
 		}
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(uptimes[b], uptimes[a]) })
-	for _, index := range indexes[:len(indexes)*stablePercent/100] {
+	for _, index := range indexes[:len(indexes)*archive.StablePeerPercent/100] {
 		p.peers[index].isStable = true
 	}
 }
@@ -100,13 +98,6 @@ func (p *plan) keepSlice(slice partition.Slice) {
 		}
 	}
 	p.peers = peers
-}
-
-// listMembers returns the peers that have joined before the window's end and have a session after its start.
-func (p *plan) listMembers(source *trace.Trace) []trace.Peer {
-	return slices.DeleteFunc(slices.Clone(source.Peers), func(peer trace.Peer) bool {
-		return len(peer.Sessions) == 0 || peer.Sessions[0].Start >= p.end || peer.Sessions[len(peer.Sessions)-1].End <= p.start
-	})
 }
 
 // planPeer treats a last session that ends before permanentDepartureLimit as a permanent departure.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
@@ -78,24 +79,21 @@ func (r *Report) describeChurnGroups() {
 
 // WriteSummary prints the report for a person.
 func (r *Report) WriteSummary(writer io.Writer) error {
-	var text strings.Builder
-	addRow := func(label, format string, values ...any) {
-		fmt.Fprintf(&text, "%-20s%s\n", label, fmt.Sprintf(format, values...))
-	}
+	var table summary.Table
 	resampled := ""
 	if r.IsResampled {
 		resampled = ", resampled with shifts of whole days"
 	}
-	addRow("Replay", "%d peer processes%s; %g trace hours at %g times real time", r.PeerCount, resampled, r.Hours, r.TimeScale)
-	addRow("Churn groups", "%s", r.ChurnGroups)
-	addRow("Churn", "%d arrivals (%d wiped), %d departures (%d silent)", r.ArrivalCount, r.WipeCount, r.DepartureCount, r.SilentDepartureCount)
-	addRow("Failure detection", "%.1f trace minutes", r.DetectionTraceMinutes)
-	addRow("Event lag", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.EventLagP50Milliseconds, r.EventLagP99Milliseconds, r.EventLagMaxMilliseconds)
+	table.AddRow("Replay", "%d peer processes%s; %g trace hours at %g times real time", r.PeerCount, resampled, r.Hours, r.TimeScale)
+	table.AddRow("Churn groups", "%s", r.ChurnGroups)
+	table.AddRow("Churn", "%d arrivals (%d wiped), %d departures (%d silent)", r.ArrivalCount, r.WipeCount, r.DepartureCount, r.SilentDepartureCount)
+	table.AddRow("Failure detection", "%.1f trace minutes", r.DetectionTraceMinutes)
+	table.AddRow("Event lag", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.EventLagP50Milliseconds, r.EventLagP99Milliseconds, r.EventLagMaxMilliseconds)
 	if s := r.Shares; s != nil {
-		addRow("Stable peers", "%d hold %.1f%% of the stored bytes and served %.1f%% of the fetches, with %.1f%% of their bytes",
+		table.AddRow("Stable peers", "%d hold %.1f%% of the stored bytes and served %.1f%% of the fetches, with %.1f%% of their bytes",
 			s.PeerCount, 100*s.StoredShare, 100*s.ReadShare, 100*s.ReadBytesShare)
 	}
-	if _, err := io.WriteString(writer, text.String()); err != nil {
+	if err := table.WriteRows(writer); err != nil {
 		return err
 	}
 	return r.Usage.WriteSummary(writer)

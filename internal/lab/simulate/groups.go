@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
@@ -111,8 +112,8 @@ func (t *contingencyTable) computeAgreement() Agreement {
 		largestCount = max(largestCount, assignedCounts[cell[1]])
 	}
 	return Agreement{
-		Precision: 1 - divideOrZero(float64(assignedPairs-correctPairs), float64(assignedPairs)),
-		Recall:    1 - divideOrZero(float64(truePairs-correctPairs), float64(truePairs)),
-		Count:     len(assignedCounts), LargestShare: divideOrZero(float64(largestCount), float64(len(*t))),
+		Precision: 1 - stats.DivideOrZero(assignedPairs-correctPairs, assignedPairs),
+		Recall:    1 - stats.DivideOrZero(truePairs-correctPairs, truePairs),
+		Count:     len(assignedCounts), LargestShare: stats.DivideOrZero(largestCount, len(*t)),
 	}
 }

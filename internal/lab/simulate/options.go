@@ -68,7 +68,7 @@ func NewDefaultOptions() Options {
 		BytesPerPeer: 10e9, VolumeBytes: defaults.MaxVolumeBytes,
 		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve three quarters.
 		ReadBytesPerSecond: 500_000,
-		DetectionDelay:     3 * defaults.GetHeartbeatInterval(), Step: 30 * time.Second,
+		DetectionDelay:     wire.SilenceIntervals * defaults.GetHeartbeatInterval(), Step: 30 * time.Second,
 		Scenario: Scenario{OutageHours: 12},
 		Logger:   slog.New(slog.DiscardHandler),
 	}

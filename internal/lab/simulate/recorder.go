@@ -6,12 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
 const (
-	meanFileBytes   = 1_500_000
-	stablePeerShare = 0.05
+	stablePeerShare = archive.StablePeerPercent / 100.0
 	// An outage has recovered when at most recoveredPPM of the files are unreachable.
 	recoveredPPM = 100
 	// eveningHourCount covers the hour of the largest daily departure, and the hour after it.
@@ -71,8 +72,8 @@ func (s *simulation) sumTotals() (sum totals, volumeCount int) {
 // measureSince returns the unreachable share of file-time, and the repair as a share of the stored bytes.
 func (s *simulation) measureSince(previous *totals) (unavailablePPM, repairPercent float64) {
 	sum, volumeCount := s.sumTotals()
-	unavailablePPM = 1e6 * divideOrZero(sum.unavailableSeconds-previous.unavailableSeconds, sum.storedSeconds-previous.storedSeconds)
-	repairPercent = 100 * divideOrZero(sum.repairBytes-previous.repairBytes, float64(volumeCount)*float64(s.options.VolumeBytes))
+	unavailablePPM = 1e6 * stats.DivideOrZero(sum.unavailableSeconds-previous.unavailableSeconds, sum.storedSeconds-previous.storedSeconds)
+	repairPercent = 100 * stats.DivideOrZero(sum.repairBytes-previous.repairBytes, float64(volumeCount)*float64(s.options.VolumeBytes))
 	*previous = sum
 	return unavailablePPM, repairPercent
 }
@@ -108,7 +109,7 @@ func (s *simulation) recordHour() {
 			}
 		}
 	}
-	hour.StableStorageShare = divideOrZero(stableBytes, countedBytes)
+	hour.StableStorageShare = stats.DivideOrZero(stableBytes, countedBytes)
 	_, volumeCount := s.sumTotals()
 	belowFloorCount := 0
 	for _, current := range s.shards {
@@ -119,7 +120,7 @@ func (s *simulation) recordHour() {
 		}
 		s.recorder.countedCopies -= len(current.transfers)
 	}
-	hour.BelowFloorPercent = 100 * divideOrZero(float64(belowFloorCount), float64(volumeCount))
+	hour.BelowFloorPercent = 100 * stats.DivideOrZero(belowFloorCount, volumeCount)
 	s.recorder.countedCopies += int(math.Round(countedBytes / float64(s.options.VolumeBytes)))
 	s.recorder.countedVolumes += volumeCount
 	s.recorder.hours = append(s.recorder.hours, hour)
@@ -145,20 +146,20 @@ func (s *simulation) buildReport() *Report {
 	report := &Report{
 		Policy: s.options.Settings.Name, Members: s.memberCount, Days: (s.end - s.start).Hours() / 24,
 		Shards: len(s.shards), Volumes: volumeCount, StoredBytes: int64(volumeCount) * s.options.VolumeBytes,
-		UnavailablePPM:        1e6 * divideOrZero(sum.unavailableSeconds, sum.storedSeconds),
-		RepairPercentPerDay:   100 * divideOrZero(sum.repairBytes/volumeBytes, sum.storedSeconds/day.Seconds()),
+		UnavailablePPM:        1e6 * stats.DivideOrZero(sum.unavailableSeconds, sum.storedSeconds),
+		RepairPercentPerDay:   100 * stats.DivideOrZero(sum.repairBytes/volumeBytes, sum.storedSeconds/day.Seconds()),
 		RepairBytes:           int64(sum.repairBytes),
 		WrittenBytes:          int64(sum.repairBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
 		StartedRepairs:        sum.startedRepairs,
 		CompletedRepairs:      sum.completedRepairs,
-		MeanCountedCopies:     divideOrZero(float64(r.countedCopies), float64(r.countedVolumes)),
-		UploadsRefusedPercent: 100 * divideOrZero(float64(sum.refusedVolumes), float64(sum.refusedVolumes+volumeCount)),
-		StablePeerReadShare:   divideOrZero(r.stableReadRate, r.readRate),
-		ExcessReadShare:       divideOrZero(r.excessReadRate, r.readRate),
+		MeanCountedCopies:     stats.DivideOrZero(r.countedCopies, r.countedVolumes),
+		UploadsRefusedPercent: 100 * stats.DivideOrZero(sum.refusedVolumes, sum.refusedVolumes+volumeCount),
+		StablePeerReadShare:   stats.DivideOrZero(r.stableReadRate, r.readRate),
+		ExcessReadShare:       stats.DivideOrZero(r.excessReadRate, r.readRate),
 		Outages:               r.outages, Hours: r.hours,
 	}
-	report.CopiesWrittenPerFile = divideOrZero(float64(report.WrittenBytes), float64(report.StoredBytes))
-	filesPerVolume := max(s.options.VolumeBytes/meanFileBytes, 1)
+	report.CopiesWrittenPerFile = stats.DivideOrZero(report.WrittenBytes, report.StoredBytes)
+	filesPerVolume := max(s.options.VolumeBytes/archive.MeanFileSize, 1)
 	for _, current := range s.shards {
 		report.MaxCountedCopies = max(report.MaxCountedCopies, current.maxCountedCopies)
 		report.OverLimitFiles += int64(len(current.overLimitVolumes)) * filesPerVolume
@@ -191,14 +192,6 @@ func (r *Report) summarizeHours(hours []HourReport) {
 	r.EveningHour = slices.Index(departureCounts[:], slices.Max(departureCounts[:]))
 	for offset := range eveningHourCount {
 		hour := (r.EveningHour + offset) % 24
-		r.EveningRepairPercent += divideOrZero(repairPercents[hour], sampleCounts[hour])
+		r.EveningRepairPercent += stats.DivideOrZero(repairPercents[hour], sampleCounts[hour])
 	}
-}
-
-// divideOrZero returns 0 if the denominator is 0.
-func divideOrZero(numerator, denominator float64) float64 {
-	if denominator == 0 {
-		return 0
-	}
-	return numerator / denominator
 }

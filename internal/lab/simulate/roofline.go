@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
 // rooflinePassCount is the number of times that every volume's reads are routed again.
@@ -68,5 +70,5 @@ func computeRoofline(uplinks []float64, volumes [][]holderShare) float64 {
 	for index, load := range loads {
 		maxUtilization = max(maxUtilization, load/uplinks[index])
 	}
-	return divideOrZero(float64(len(volumes)), maxUtilization)
+	return stats.DivideOrZero(float64(len(volumes)), maxUtilization)
 }

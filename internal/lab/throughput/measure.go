@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/selwyn-commons/holdfast/internal/lab/load"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
@@ -80,7 +80,7 @@ func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
 		return err
 	}
 	readRandomFile := func(c *client, workerIndex int, random *rand.Rand) error {
-		index := load.SampleZipf(random, len(files), options.ZipfExponent)
+		index := stats.SampleZipf(random, len(files), options.ZipfExponent)
 		if ownedCount := len(files) / options.ConnectionCount; options.ZipfExponent == 0 && ownedCount > 0 {
 			// Each connection has its own files, so that no two concurrent reads can share a fetch.
 			index = workerIndex*ownedCount + index%ownedCount
@@ -181,9 +181,9 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 	if len(latencies) == 0 {
 		return fmt.Errorf("no request completed within %v", options.Duration)
 	}
-	slices.Sort(latencies)
+	percentiles := stats.ComputePercentiles(latencies)
 	m.RequestsPerSecond = float64(len(latencies)) / options.Duration.Seconds()
-	m.P50Milliseconds, m.P99Milliseconds = 1e3*latencies[len(latencies)/2].Seconds(), 1e3*latencies[len(latencies)*99/100].Seconds()
+	m.P50Milliseconds, m.P99Milliseconds = percentiles.P50, percentiles.P99
 	m.CPUMicroseconds = map[string]float64{}
 	for role, u := range roleUsage {
 		m.CPUMicroseconds[role] = 1e6 * u.MeanCores / m.RequestsPerSecond

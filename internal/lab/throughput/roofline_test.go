@@ -10,21 +10,16 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
 
 // newCipherStep returns a step that encrypts or decrypts buffer with AES-GCM.
 func newCipherStep(b *testing.B, buffer []byte, keySize int, isOpen bool) func() error {
 	block, err := aes.NewCipher(make([]byte, keySize))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	aead, err := cipher.NewGCM(block)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	nonce := make([]byte, aead.NonceSize())
 	sealed := aead.Seal(nil, nonce, buffer, nil)
 	if isOpen {
@@ -36,12 +31,12 @@ func newCipherStep(b *testing.B, buffer []byte, keySize int, isOpen bool) func()
 // newLoopbackStep sends and receives on one goroutine, so it includes no wakeup.
 func newLoopbackStep(b *testing.B, buffer []byte) func() error {
 	listener, err := net.Listen("tcp", loopbackHost+":0")
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	defer listener.Close()
 	sender, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	receiver, err := listener.Accept()
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { _, _ = sender.Close(), receiver.Close() })
 	return func() error {
 		if _, err := sender.Write(buffer); err != nil {
@@ -55,9 +50,9 @@ func newLoopbackStep(b *testing.B, buffer []byte) func() error {
 func newPageCacheStep(b *testing.B, buffer []byte) func() error {
 	const fileSize = 32 << 20
 	path := filepath.Join(b.TempDir(), "data")
-	requireNoError(b, os.WriteFile(path, make([]byte, fileSize), 0o600))
+	testutil.RequireNoError(b, os.WriteFile(path, make([]byte, fileSize), 0o600))
 	file, err := os.Open(path)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { _ = file.Close() })
 	var offset int64
 	return func() error {

@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+// ListMembers returns the peers that have a session before end and a session after start.
+func (t *Trace) ListMembers(start, end time.Duration) []Peer {
+	return slices.DeleteFunc(slices.Clone(t.Peers), func(peer Peer) bool {
+		return len(peer.Sessions) == 0 || peer.Sessions[0].Start >= end || peer.Sessions[len(peer.Sessions)-1].End <= start
+	})
+}
+
 // RemoveInterval takes the peer offline during [start, end). It replaces Sessions, and does not modify the old slice.
 func (p *Peer) RemoveInterval(start, end time.Duration) {
 	p.Sessions = subtractSessions(p.Sessions, []Session{{Start: start, End: end}})

@@ -3,6 +3,8 @@ package trace
 import (
 	"slices"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
 const (
@@ -84,14 +86,14 @@ func (t *Trace) ComputeStatistics() Statistics {
 		}
 	}
 	result.SessionCount = len(sessionHours)
-	result.MeanMembers = divideOrZero(memberHours, t.Duration.Hours())
-	result.MeanOnline = divideOrZero(onlineHours, t.Duration.Hours())
+	result.MeanMembers = stats.DivideOrZero(memberHours, t.Duration.Hours())
+	result.MeanOnline = stats.DivideOrZero(onlineHours, t.Duration.Hours())
 	result.MedianSessionHours, result.MedianAbsenceHours = computeMedian(sessionHours), computeMedian(absenceHours)
-	result.MeanSessionHours = divideOrZero(onlineHours, float64(len(sessionHours)))
-	result.StablePeerShare = divideOrZero(stableHours, memberHours)
-	result.MonthlyTurnover = divideOrZero(departureCount*month.Hours(), exposedHours)
-	result.MissingTimeZoneShare = divideOrZero(missingZoneCount, float64(len(t.Peers)))
-	result.MissingISPShare = divideOrZero(missingISPCount, float64(len(t.Peers)))
+	result.MeanSessionHours = stats.DivideOrZero(onlineHours, float64(len(sessionHours)))
+	result.StablePeerShare = stats.DivideOrZero(stableHours, memberHours)
+	result.MonthlyTurnover = stats.DivideOrZero(departureCount*month.Hours(), exposedHours)
+	result.MissingTimeZoneShare = stats.DivideOrZero(missingZoneCount, float64(len(t.Peers)))
+	result.MissingISPShare = stats.DivideOrZero(missingISPCount, float64(len(t.Peers)))
 	t.computeDailyCycle(&result)
 	return result
 }
@@ -108,10 +110,10 @@ func (t *Trace) computeDailyCycle(result *Statistics) {
 		}
 	}
 	maximum := slices.Max(onlineCounts[:])
-	result.NightlyDropShare = divideOrZero(maximum-slices.Min(onlineCounts[:]), maximum)
+	result.NightlyDropShare = stats.DivideOrZero(maximum-slices.Min(onlineCounts[:]), maximum)
 	for hour := range hoursPerDay {
 		drop := onlineCounts[hour] - onlineCounts[(hour+1)%hoursPerDay]
-		if share := divideOrZero(drop, onlineCounts[hour]); share > result.PeakHourDropShare {
+		if share := stats.DivideOrZero(drop, onlineCounts[hour]); share > result.PeakHourDropShare {
 			result.PeakHourDropShare, result.PeakDropHour = share, hour
 		}
 	}
@@ -124,11 +126,4 @@ func computeMedian(values []float64) float64 {
 	}
 	slices.Sort(values)
 	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-}
-
-func divideOrZero(numerator, denominator float64) float64 {
-	if denominator == 0 {
-		return 0
-	}
-	return numerator / denominator
 }

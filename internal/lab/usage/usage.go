@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
 )
 
 // Process is a process to measure.
@@ -50,15 +52,13 @@ func Merge(first, second Report) Report {
 
 // WriteSummary prints the report for a person.
 func (r Report) WriteSummary(writer io.Writer) error {
+	var table summary.Table
 	for _, role := range slices.Sorted(maps.Keys(r)) {
 		u := r[role]
-		_, err := fmt.Fprintf(writer, "%-20s%.0f processes; each %.4f cores (peak %.2f) and %s PSS (peak %s)\n", "Usage: "+role, u.MeanProcessCount,
+		table.AddRow("Usage: "+role, "%.0f processes; each %.4f cores (peak %.2f) and %s PSS (peak %s)", u.MeanProcessCount,
 			u.MeanCores/u.MeanProcessCount, u.MaxProcessCores, humanize.IBytes(uint64(u.MeanPSSBytes/u.MeanProcessCount)), humanize.IBytes(u.MaxProcessPSSBytes))
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return table.WriteRows(writer)
 }
 
 // sample is one reading of a process.

@@ -136,9 +136,7 @@ func selectPeers(source *trace.Trace, options *replay.Options) (*trace.Trace, er
 			options.WarmupDays, options.Hours, source.Duration.Hours()/24)
 	}
 	members := source.Truncate(end + time.Hour)
-	members.Peers = slices.DeleteFunc(members.Peers, func(peer trace.Peer) bool {
-		return len(peer.Sessions) == 0 || peer.Sessions[0].Start >= end || peer.Sessions[len(peer.Sessions)-1].End <= start
-	})
+	members.Peers = members.ListMembers(start, end)
 	if options.PeerCount > len(members.Peers) {
 		return nil, fmt.Errorf("peers is %d; the trace has %d members during those hours", options.PeerCount, len(members.Peers))
 	}
