@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	layoutFileName = "layout.json"
+	// LayoutFileName is the name of the file that keeps a cluster's ports, settings and peers across runs.
+	LayoutFileName = "layout.json"
 	layoutVersion  = 1
 
 	maxServerCountByRole = 100
@@ -52,7 +53,7 @@ func LoadOptions(directory string) (options Options, found bool, err error) {
 
 // loadLayout returns nil when directory holds no cluster.
 func loadLayout(directory string) (*layout, error) {
-	path := filepath.Join(directory, layoutFileName)
+	path := filepath.Join(directory, LayoutFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -73,7 +74,7 @@ func loadLayout(directory string) (*layout, error) {
 }
 
 func (l *layout) save(directory string) error {
-	return fsutil.WriteJSONAtomic(filepath.Join(directory, layoutFileName), l)
+	return fsutil.WriteJSONAtomic(filepath.Join(directory, LayoutFileName), l)
 }
 
 // resolveLayout fills the defaults of options, and checks them against the stored cluster.

@@ -47,7 +47,7 @@ type FillReport struct {
 	Token       string  `json:"token"`
 }
 
-// Fill takes the place of holdfast init for one coordinator: it creates a data directory whose replicas have the
+// Fill replaces holdfast init for one coordinator: it creates a data directory whose replicas have the
 // generated records, in the format of a restore.
 func Fill(ctx context.Context, options FillOptions) (report FillReport, err error) {
 	start := time.Now()

@@ -1,6 +1,6 @@
 // Package bigcatalog fills coordinators with a catalog of generated records, and measures lookups and commits on it.
 //
-// No generated record has bytes behind it, and the volumes' holders are peers that never connect.
+// No generated record has stored content, and the volumes' holders are peers that never connect.
 package bigcatalog
 
 import (

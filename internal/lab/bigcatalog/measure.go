@@ -66,7 +66,7 @@ func (r *MeasureReport) Err() error {
 	return nil
 }
 
-// WriteSummary prints the report for a person.
+// WriteSummary writes the report as text.
 func (r *MeasureReport) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	r.Lookups.addRow(&table, "Lookups")

@@ -23,18 +23,18 @@ Exits with status 1 after any violation.`,
 	}, mainjob.NewBenchmarkOptions())
 }
 
-// shareMachine tunes the Go runtime of the generator and of the servers, which inherit its environment. If each of them
+// configureRuntime tunes the Go runtime of the generator and of the servers, which inherit its environment. If each of them
 // assumed that it had every core, their idle threads would spin on the cores that the others need; see
 // journal/main-job.md. GOMAXPROCS overrides the limit.
-func shareMachine() error {
-	const minProcessorCount, machineShare = 4, 4
+func configureRuntime() error {
+	const minProcessorCount, processorDivisor = 4, 4
 	// The generator's own collections would add to the latencies that it measures.
 	debug.SetGCPercent(400)
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
 	available := runtime.GOMAXPROCS(0)
-	count := min(available, max(available/machineShare, minProcessorCount))
+	count := min(available, max(available/processorDivisor, minProcessorCount))
 	runtime.GOMAXPROCS(count)
 	return os.Setenv("GOMAXPROCS", strconv.Itoa(count))
 }
@@ -57,7 +57,7 @@ func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Co
 		if err := options.Validate(); err != nil {
 			return cliutil.WithExitCode(cliutil.ExitUsage, err)
 		}
-		if err := shareMachine(); err != nil {
+		if err := configureRuntime(); err != nil {
 			return err
 		}
 		options.Logger = newProgressLogger(command)

@@ -1,9 +1,6 @@
 package labcli
 
 import (
-	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,44 +15,10 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
-// loadResult is the output of the load command.
-type loadResult struct {
-	Preload load.PreloadReport `json:"preload"`
-	Audit   *load.AuditReport  `json:"audit,omitempty"`
-	*load.Report
-}
-
-// loadPhases selects what the load command does before and after its run.
-type loadPhases struct {
-	populationPath string
-	runsAudit      bool
-}
-
-// prepareFiles loads the population file if there is one, and preloads otherwise.
-func (p loadPhases) prepareFiles(ctx context.Context, generator *load.Generator) (load.PreloadReport, error) {
-	if p.populationPath != "" {
-		if err := generator.LoadPopulation(p.populationPath); !errors.Is(err, fs.ErrNotExist) {
-			return load.PreloadReport{}, err
-		}
-	}
-	report, err := generator.Preload(ctx)
-	if err != nil {
-		return report, err
-	}
-	return report, p.savePopulation(generator)
-}
-
-func (p loadPhases) savePopulation(generator *load.Generator) error {
-	if p.populationPath == "" {
-		return nil
-	}
-	return generator.SavePopulation(p.populationPath)
-}
-
 func newLoadCommand() *cobra.Command {
 	options := load.NewDefaultOptions()
 	var manifestPath string
-	var phases loadPhases
+	var phases load.Phases
 	command := &cobra.Command{
 		Use:   "load --cluster DIR/cluster.json",
 		Short: "Send open-loop reads and uploads to a cluster and check every answer",
@@ -87,8 +50,8 @@ Exits with status 1 after a violation: wrong or truncated bytes, 404 for an ackn
 	flags.DurationVar(&options.HealthInterval, "health-interval", 0, "time between health checks that take failed gateways out of rotation; 0 disables them")
 	flags.BoolVar(&options.BalancesLoad, "least-busy", false, "send each request to the gateway with the fewest in flight, instead of to each in turn")
 	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
-	flags.StringVar(&phases.populationPath, "population", "", "file that keeps the uploaded files between runs; when it exists, nothing is preloaded")
-	flags.BoolVar(&phases.runsAudit, "audit", false, "read every acknowledged file after the run")
+	flags.StringVar(&phases.PopulationPath, "population", "", "file that keeps the uploaded files between runs; when it exists, nothing is preloaded")
+	flags.BoolVar(&phases.RunsAudit, "audit", false, "read every acknowledged file after the run")
 	command.MarkFlagsOneRequired("cluster", "gateway")
 	command.MarkFlagsMutuallyExclusive("cluster", "gateway")
 	return command
@@ -123,32 +86,19 @@ func addTrafficFlags(flags *pflag.FlagSet, options *load.Options) {
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "concurrent reads, and concurrent uploads, beyond which a request fails")
 }
 
-func runLoad(command *cobra.Command, options load.Options, phases loadPhases) error {
+func runLoad(command *cobra.Command, options load.Options, phases load.Phases) error {
 	generator, err := load.NewGenerator(options)
 	if err != nil {
 		return cliutil.WithExitCode(cliutil.ExitUsage, err)
 	}
 	defer generator.CloseIdleConnections()
 	ctx := command.Context()
-	var result loadResult
-	if result.Preload, err = phases.prepareFiles(ctx, generator); err != nil {
+	result, err := generator.RunPhases(ctx, phases)
+	if err != nil {
 		return err
-	}
-	if result.Report, err = generator.Run(ctx); err != nil {
-		return err
-	}
-	if err := phases.savePopulation(generator); err != nil {
-		return err
-	}
-	if phases.runsAudit && ctx.Err() == nil {
-		audit, err := generator.Audit(ctx)
-		if err != nil {
-			return err
-		}
-		result.Audit, result.Violations = &audit, generator.GetViolations()
 	}
 	// An interrupted run still reports the requests that it sent.
-	if err := printReport(command, &result); err != nil {
+	if err := printReport(command, result); err != nil {
 		return err
 	}
 	if err := result.Err(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -14,14 +13,11 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/fdtable"
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
 const (
 	maxViolationExamples = 10
-	// maxSleep bounds the time that a scheduler takes to notice cancellation.
-	maxSleep = 100 * time.Millisecond
 	// connectionHeadroom is the stall that the connections opened before a run can absorb.
 	connectionHeadroom = 50 * time.Millisecond
 	// preparationTime is how long before Options.StartTime the connections are opened.
@@ -66,7 +62,7 @@ func NewGenerator(options Options) (*Generator, error) {
 		return nil, err
 	}
 	fdtable.Reserve()
-	g := &Generator{options: options, content: content, violations: Violations{CountByKind: map[string]int64{}, Examples: []string{}}}
+	g := &Generator{options: options, content: content, violations: Violations{ViolationsByKind: map[string]int64{}, ViolationExamples: []string{}}}
 	g.ranking.random = rand.New(rand.NewPCG(options.getSliceSeed(), streamRanking))
 	for _, baseURL := range options.Gateways {
 		pool, err := newGatewayPool(baseURL, options.Token)
@@ -90,10 +86,10 @@ func (g *Generator) CloseIdleConnections() {
 func (g *Generator) RecordViolation(kind, detail string) {
 	g.violationMutex.Lock()
 	defer g.violationMutex.Unlock()
-	g.violations.Count++
-	g.violations.CountByKind[kind]++
-	if len(g.violations.Examples) < maxViolationExamples {
-		g.violations.Examples = append(g.violations.Examples, kind+": "+detail)
+	g.violations.ViolationCount++
+	g.violations.ViolationsByKind[kind]++
+	if len(g.violations.ViolationExamples) < maxViolationExamples {
+		g.violations.ViolationExamples = append(g.violations.ViolationExamples, kind+": "+detail)
 		g.options.Logger.Error("violation", "kind", kind, "detail", detail)
 	}
 }
@@ -102,7 +98,9 @@ func (g *Generator) RecordViolation(kind, detail string) {
 func (g *Generator) GetViolations() Violations {
 	g.violationMutex.Lock()
 	defer g.violationMutex.Unlock()
-	return Violations{CountByKind: maps.Clone(g.violations.CountByKind), Examples: slices.Clone(g.violations.Examples), Count: g.violations.Count}
+	violations := g.violations
+	violations.ViolationsByKind, violations.ViolationExamples = maps.Clone(violations.ViolationsByKind), slices.Clone(violations.ViolationExamples)
+	return violations
 }
 
 // Run sends reads and uploads for Options.Duration, or until ctx ends, and waits for those in flight.
@@ -208,56 +206,3 @@ func (g *Generator) generateUploads(ctx context.Context, results *recorder) {
 		}
 	}
 }
-
-// listArrivals yields the times of a Poisson process. A caller that runs late catches up and skips none.
-func listArrivals(random *rand.Rand, rate float64, start time.Time, duration time.Duration) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		if rate == 0 {
-			return
-		}
-		for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
-			if !yield(start.Add(time.Duration(seconds * float64(time.Second)))) {
-				return
-			}
-		}
-	}
-}
-
-// sleepUntil returns false when ctx has ended.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	for ctx.Err() == nil {
-		remaining := time.Until(deadline)
-		if remaining <= 0 {
-			return true
-		}
-		time.Sleep(min(remaining, maxSleep))
-	}
-	return false
-}
-
-// workerPool runs each task at once, up to limit at a time. One goroutine submits.
-type workerPool[Task any] struct {
-	runTask      func(Task)
-	limit        int64
-	runningCount atomic.Int64
-	goroutines   goroutine.Pool
-}
-
-func newWorkerPool[Task any](limit int, runTask func(Task)) *workerPool[Task] {
-	return &workerPool[Task]{runTask: runTask, limit: int64(limit)}
-}
-
-// submitTask returns false when limit tasks are running.
-func (p *workerPool[Task]) submitTask(task Task) bool {
-	if p.runningCount.Load() == p.limit {
-		return false
-	}
-	p.runningCount.Add(1)
-	p.goroutines.Go(func() {
-		p.runTask(task)
-		p.runningCount.Add(-1)
-	})
-	return true
-}
-
-func (p *workerPool[Task]) close() { p.goroutines.Close() }

@@ -22,7 +22,7 @@ func TestRunReportsCorrectGateway(t *testing.T) {
 	options.UploadRate, options.Duration, options.TimeScale = 100, 400*time.Millisecond, 36000
 	generator, report := runLoad(t, options)
 
-	if report.Count != 0 || report.ReadCount == 0 || report.MissCount != report.MissCauses[causeLate] || report.CacheHitRate != 1 {
+	if report.ViolationCount != 0 || report.ReadCount == 0 || report.MissCount != report.MissCauses[causeLate] || report.CacheHitRate != 1 {
 		t.Errorf("unexpected reads: %+v", report)
 	}
 	if len(report.Hours) != 4 || report.UploadCount == 0 || report.RefusedUploadCount != 0 {
@@ -73,8 +73,8 @@ func TestRunDetectsViolations(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			_, report := runLoad(t, newTestOptions((&mockGateway{serveRead: test.serveRead}).startServer(t)))
-			if report.CountByKind[test.expectedKind] != report.ReadCount || report.MissRate != 1 || report.Err() == nil {
-				t.Errorf("%d reads gave violations %v and misses %v", report.ReadCount, report.CountByKind, report.MissCauses)
+			if report.ViolationsByKind[test.expectedKind] != report.ReadCount || report.MissRate != 1 || report.Err() == nil {
+				t.Errorf("%d reads gave violations %v and misses %v", report.ReadCount, report.ViolationsByKind, report.MissCauses)
 			}
 		})
 	}
@@ -85,11 +85,11 @@ func TestUnavailableIsMissUntilAudit(t *testing.T) {
 	options := newTestOptions(gateway.startServer(t))
 	options.RetryTimeout = 0
 	generator, report := runLoad(t, options)
-	if report.Count != 0 || report.MissCauses[causeUnavailable] != report.ReadCount || report.P50Milliseconds < 1000 {
+	if report.ViolationCount != 0 || report.MissCauses[causeUnavailable] != report.ReadCount || report.P50Milliseconds < 1000 {
 		t.Errorf("unexpected report: %+v", report)
 	}
 	audit, err := generator.Audit(t.Context())
-	if err != nil || audit.UnreadableCount != 20 || generator.GetViolations().CountByKind[violationUnreadable] != 20 {
+	if err != nil || audit.UnreadableCount != 20 || generator.GetViolations().ViolationsByKind[violationUnreadable] != 20 {
 		t.Errorf("audit = %+v, %v; violations %+v", audit, err, generator.GetViolations())
 	}
 }
@@ -97,7 +97,7 @@ func TestUnavailableIsMissUntilAudit(t *testing.T) {
 func TestSlowGatewayDoesNotSlowArrivals(t *testing.T) {
 	_, baseline := runLoad(t, newTestOptions((&mockGateway{}).startServer(t)))
 	gateway := &mockGateway{serveRead: func(writer http.ResponseWriter, content []byte) {
-		time.Sleep(ComputeReadDeadline(int64(len(content))))
+		time.Sleep(computeReadDeadline(int64(len(content))))
 		serveContent(writer, content)
 	}}
 	options := newTestOptions(gateway.startServer(t))
@@ -113,7 +113,7 @@ func TestConnectionFailureIsRetriedOnAnotherGateway(t *testing.T) {
 	failing := (&mockGateway{}).startServer(t)
 	failing.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	_, report := runLoad(t, newTestOptions(failing, gateway.startServer(t)))
-	if report.ConnectionRetryCount == 0 || report.MissCount != report.MissCauses[causeLate] || report.Count != 0 {
+	if report.ConnectionRetryCount == 0 || report.MissCount != report.MissCauses[causeLate] || report.ViolationCount != 0 {
 		t.Errorf("unexpected report: %+v", report)
 	}
 }
@@ -130,7 +130,7 @@ func TestRefusedUploadsAreCountedAndNeverRead(t *testing.T) {
 	options := newTestOptions(gateway.startServer(t))
 	options.UploadRate, options.FileCount = 200, 4
 	_, report := runLoad(t, options)
-	if report.RefusalCauses[causeUnavailable] == 0 || report.RefusedUploadCount == report.UploadCount || report.Count != 0 {
+	if report.RefusalCauses[causeUnavailable] == 0 || report.RefusedUploadCount == report.UploadCount || report.ViolationCount != 0 {
 		t.Errorf("unexpected report: %+v", report)
 	}
 }
@@ -143,7 +143,7 @@ func TestPreloadRejectsWrongAcknowledgement(t *testing.T) {
 	options := newTestOptions(gateway.startServer(t))
 	options.MeanFileSize, options.FixedSize = 16, true
 	generator := newTestGenerator(t, options)
-	if _, err := generator.Preload(t.Context()); err == nil || generator.GetViolations().CountByKind[violationWrongAcknowledgement] == 0 {
+	if _, err := generator.Preload(t.Context()); err == nil || generator.GetViolations().ViolationsByKind[violationWrongAcknowledgement] == 0 {
 		t.Errorf("Preload returned %v with violations %+v", err, generator.GetViolations())
 	}
 }

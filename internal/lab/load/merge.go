@@ -7,6 +7,18 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
+// Merge adds the result of another slice of the same run. It may modify other.
+func (r *Result) Merge(other *Result) error {
+	r.Preload.Merge(other.Preload)
+	if other.Audit != nil {
+		if r.Audit == nil {
+			r.Audit = &AuditReport{}
+		}
+		r.Audit.Merge(*other.Audit)
+	}
+	return r.Report.Merge(other.Report)
+}
+
 // Merge adds the report of another slice of the same run. Counts, rates and overall percentiles are exact. An hour's
 // percentiles and the schedule lag become those of the worse slice, and the cluster's figures come from the slice that
 // sampled them. It may modify other.
@@ -42,10 +54,10 @@ func (r *Report) Merge(other *Report) error {
 	r.UploadedBytes += other.UploadedBytes
 	r.ReadsPerSecond += other.ReadsPerSecond
 	r.ReadBytesPerSecond += other.ReadBytesPerSecond
-	r.Count += other.Count
-	r.Examples = append(r.Examples, other.Examples...)
-	r.Examples = r.Examples[:min(len(r.Examples), maxViolationExamples)]
-	r.CountByKind = addCounts(r.CountByKind, other.CountByKind)
+	r.ViolationCount += other.ViolationCount
+	r.ViolationExamples = append(r.ViolationExamples, other.ViolationExamples...)
+	r.ViolationExamples = r.ViolationExamples[:min(len(r.ViolationExamples), maxViolationExamples)]
+	r.ViolationsByKind = addCounts(r.ViolationsByKind, other.ViolationsByKind)
 	r.MissCauses = addCounts(r.MissCauses, other.MissCauses)
 	r.RefusalCauses = addCounts(r.RefusalCauses, other.RefusalCauses)
 	return r.setLatencies(readLatency, uploadLatency)

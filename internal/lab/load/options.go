@@ -47,7 +47,7 @@ type Options struct {
 	UploadRate float64 `json:"upload_rate"`
 	// MaxInFlight bounds concurrent reads and, separately, concurrent uploads.
 	MaxInFlight int `json:"max_in_flight"`
-	// SizeScale is the factor by which the files are smaller than those they stand for, whose deadlines apply; 0 is 1.
+	// SizeScale is the factor by which the files are smaller than those that they represent, whose deadlines apply; 0 is 1.
 	SizeScale float64 `json:"size_scale,omitempty"`
 	// Slice is this generator's part of the files and of the rates, which are totals over all slices.
 	Slice partition.Slice `json:"-"`
@@ -64,7 +64,7 @@ type Options struct {
 	Duration time.Duration `json:"-"`
 	// TimeScale is trace seconds per real second; it sets the length of the report's hours.
 	TimeScale float64 `json:"-"`
-	// RetryTimeout is how long Preload and Audit retry without any success before they give up.
+	// RetryTimeout is how long Preload and Audit retry without any success before they fail.
 	RetryTimeout time.Duration `json:"-"`
 	// OnAcknowledged, when set, receives the hash of each acknowledged upload. It must not block.
 	OnAcknowledged func(hash [32]byte) `json:"-"`
@@ -125,14 +125,14 @@ func (o *Options) Validate() error {
 	return nil
 }
 
-// ComputeReadDeadline returns the time within which a read of size bytes must finish: 1 s plus 2 s per MB.
-func ComputeReadDeadline(size int64) time.Duration {
+// computeReadDeadline returns the time within which a read of size bytes must finish: 1 s plus 2 s per MB.
+func computeReadDeadline(size int64) time.Duration {
 	return time.Second + time.Duration(size)*2*time.Microsecond
 }
 
-// computeDeadline returns the read deadline of the file that one of size bytes stands for.
+// computeDeadline returns the read deadline of the file that one of size bytes represents.
 func (o *Options) computeDeadline(size int64) time.Duration {
-	return ComputeReadDeadline(int64(float64(size) / cmp.Or(o.SizeScale, 1)))
+	return computeReadDeadline(int64(float64(size) / cmp.Or(o.SizeScale, 1)))
 }
 
 // getSliceSeed returns Seed for the first slice, and a seed of its own for each other one.

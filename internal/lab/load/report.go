@@ -13,18 +13,18 @@ import (
 
 // Violations counts broken promises.
 type Violations struct {
-	CountByKind map[string]int64 `json:"violations_by_kind"`
-	// Examples describes the first few.
-	Examples []string `json:"violation_examples"`
-	Count    int64    `json:"violations"`
+	ViolationsByKind map[string]int64 `json:"violations_by_kind"`
+	// ViolationExamples describes the first few.
+	ViolationExamples []string `json:"violation_examples"`
+	ViolationCount    int64    `json:"violations"`
 }
 
 // Err returns nil when there is no violation.
 func (v Violations) Err() error {
-	if v.Count == 0 {
+	if v.ViolationCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("violations is %d, expected 0; the first is %s", v.Count, v.Examples[0])
+	return fmt.Errorf("violations is %d, expected 0; the first is %s", v.ViolationCount, v.ViolationExamples[0])
 }
 
 // HourReport covers the requests scheduled, and the status samples taken, in one trace hour since the start of the run.
@@ -127,13 +127,13 @@ func (r *Report) setLatencies(readLatency, uploadLatency stats.Histogram) (err e
 	return err
 }
 
-// WriteSummary prints the report for a person, with the miss rate and repair bytes last.
+// WriteSummary writes the report as text, with the miss rate and repair bytes last.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	table.AddRow("Reads", "%d in %.0f s (%.0f/s in time), %.1f%% from cache", r.ReadCount, r.Seconds, r.ReadsPerSecond, 100*r.CacheHitRate)
 	table.AddRow("Read latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.0f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
 	table.AddRow("Uploads", "%d, %d refused%s; p50 %.1f ms, p99 %.1f ms", r.UploadCount, r.RefusedUploadCount, formatCounts(r.RefusalCauses), r.UploadP50Milliseconds, r.UploadP99Milliseconds)
-	table.AddRow("Violations", "%d%s", r.Count, formatCounts(r.CountByKind))
+	table.AddRow("Violations", "%d%s", r.ViolationCount, formatCounts(r.ViolationsByKind))
 	if r.StatusSampleCount > 0 {
 		table.AddRow("Stored", "%s in %d files; %s written in all copies", formatBytes(r.StoredBytes), r.FileCount, formatBytes(r.WrittenBytesTotal))
 		table.AddRow("Copies per file", "%.2f mean, %d max", r.CopiesPerFile, r.MaxCountedCopies)

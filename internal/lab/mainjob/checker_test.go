@@ -53,7 +53,7 @@ func TestCheckAcknowledgement(t *testing.T) {
 	for _, test := range tests {
 		c := newTestChecker(t, test.status, test.body)
 		c.checkAcknowledgement([32]byte{})
-		if violations := c.generator.GetViolations(); violations.Count != test.expectedViolations {
+		if violations := c.generator.GetViolations(); violations.ViolationCount != test.expectedViolations {
 			t.Errorf("%s: violations are %+v; expected %d", test.name, violations, test.expectedViolations)
 		}
 	}
@@ -79,7 +79,7 @@ func TestCheckCopyLimit(t *testing.T) {
 			return nil, nil
 		}
 		c.checkCopyLimit()
-		hasViolation := c.generator.GetViolations().Count > 0
+		hasViolation := c.generator.GetViolations().ViolationCount > 0
 		if c.report.MaxCopiesOnDisk != test.expectedCopies || hasViolation != (test.expectedCopies > c.copyLimit) {
 			t.Errorf("%s: %d copies and violation %v; expected %d copies", test.name, c.report.MaxCopiesOnDisk, hasViolation, test.expectedCopies)
 		}

@@ -7,14 +7,9 @@
 package replay
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
@@ -26,9 +21,6 @@ const (
 	day            = 24 * time.Hour
 	minVolumeBytes = 64 << 10
 	maxTraceDays   = 3650
-
-	metadataFileName = "replay.json"
-	metadataVersion  = 1
 )
 
 // Options describes a replay.
@@ -126,29 +118,4 @@ func (o *Options) ConvertToRealDuration(traceDuration time.Duration) time.Durati
 // GetDetectionTime returns the real time for which a silent departure goes unnoticed.
 func (o *Options) GetDetectionTime() time.Duration {
 	return wire.SilenceIntervals * o.Settings.GetHeartbeatInterval()
-}
-
-// metadata is the content of replay.json, which lies beside cluster.json.
-type metadata struct {
-	Version   int     `json:"version"`
-	TimeScale float64 `json:"time_scale"`
-}
-
-// LoadTimeScale returns the time scale of the replay in directory, or 1 when its cluster is not a replay.
-func LoadTimeScale(directory string) (float64, error) {
-	path := filepath.Join(directory, metadataFileName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 1, nil
-	} else if err != nil {
-		return 0, err
-	}
-	var content metadata
-	if err := json.Unmarshal(data, &content); err != nil {
-		return 0, fmt.Errorf("parse %s: %w", path, err)
-	}
-	if content.Version != metadataVersion {
-		return 0, fmt.Errorf("version of %s is %d; expected %d", path, content.Version, metadataVersion)
-	}
-	return content.TimeScale, nil
 }

@@ -89,8 +89,8 @@ func (p *plan) markStablePeers() {
 	}
 }
 
-// keepSlice removes the peers of other slices.
-func (p *plan) keepSlice(slice partition.Slice) {
+// filterPeers removes the peers of other slices.
+func (p *plan) filterPeers(slice partition.Slice) {
 	var peers []peerPlan
 	for index, peer := range p.peers {
 		if slice.Contains(index) {

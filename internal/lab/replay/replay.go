@@ -3,16 +3,12 @@ package replay
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
@@ -90,25 +86,6 @@ func (p *plan) listPeerOptions() (peers []localcluster.PeerOptions) {
 		peers = append(peers, localcluster.PeerOptions{Spec: peer.spec, Stopped: !peer.onlineAtStart})
 	}
 	return peers
-}
-
-func createDirectory(options *Options) error {
-	if options.Directory == "" {
-		return errors.New("directory is empty; expected a path for the cluster's data")
-	}
-	for _, name := range []string{metadataFileName, "cluster.json", "layout.json"} {
-		if _, err := os.Stat(filepath.Join(options.Directory, name)); err == nil {
-			return fmt.Errorf("directory %s already contains %s; a replay needs a new directory", options.Directory, name)
-		}
-	}
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
-		return err
-	}
-	data, err := json.Marshal(metadata{Version: metadataVersion, TimeScale: options.TimeScale})
-	if err != nil {
-		return err
-	}
-	return fsutil.WriteFileAtomic(filepath.Join(options.Directory, metadataFileName), data, 0o644)
 }
 
 // importWarmup stops policy time at the end of the warm-up before it imports the history, which is then in the past.

@@ -77,7 +77,7 @@ func (r *Report) describeChurnGroups() {
 	}
 }
 
-// WriteSummary prints the report for a person.
+// WriteSummary writes the report as text.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	resampled := ""

@@ -63,7 +63,7 @@ func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
 	if directory.Clock == nil || computePolicyOrigin(r.origin.Add(-time.Second)).Sub(r.origin).Abs() > time.Millisecond {
 		return fmt.Errorf("the cluster's policy time is not at the end of %v warm-up days; run import-history on a new cluster first", r.options.WarmupDays)
 	}
-	p.keepSlice(r.options.Slice)
+	p.filterPeers(r.options.Slice)
 	r.driver = newChurnDriver(p, &r.options)
 	if err := createDirectory(&r.options); err != nil {
 		return err

@@ -50,7 +50,7 @@ func Merge(first, second Report) Report {
 	return merged
 }
 
-// WriteSummary prints the report for a person.
+// WriteSummary writes the report as text.
 func (r Report) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	for _, role := range slices.Sorted(maps.Keys(r)) {

@@ -1,0 +1,67 @@
+package load
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/goroutine"
+)
+
+// maxSleep bounds the time that a scheduler takes to notice cancellation.
+const maxSleep = 100 * time.Millisecond
+
+// listArrivals yields the times of a Poisson process. A caller that runs late catches up and skips none.
+func listArrivals(random *rand.Rand, rate float64, start time.Time, duration time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		if rate == 0 {
+			return
+		}
+		for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
+			if !yield(start.Add(time.Duration(seconds * float64(time.Second)))) {
+				return
+			}
+		}
+	}
+}
+
+// sleepUntil returns false when ctx has ended. Unlike syncutil.Sleep, it allocates no timer for each request.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	for ctx.Err() == nil {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		time.Sleep(min(remaining, maxSleep))
+	}
+	return false
+}
+
+// workerPool runs each task at once, up to limit at a time. One goroutine submits.
+type workerPool[Task any] struct {
+	runTask      func(Task)
+	limit        int64
+	runningCount atomic.Int64
+	goroutines   goroutine.Pool
+}
+
+func newWorkerPool[Task any](limit int, runTask func(Task)) *workerPool[Task] {
+	return &workerPool[Task]{runTask: runTask, limit: int64(limit)}
+}
+
+// submitTask returns false when limit tasks are running.
+func (p *workerPool[Task]) submitTask(task Task) bool {
+	if p.runningCount.Load() == p.limit {
+		return false
+	}
+	p.runningCount.Add(1)
+	p.goroutines.Go(func() {
+		p.runTask(task)
+		p.runningCount.Add(-1)
+	})
+	return true
+}
+
+func (p *workerPool[Task]) close() { p.goroutines.Close() }

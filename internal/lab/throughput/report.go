@@ -1,0 +1,47 @@
+package throughput
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Result is one measurement.
+type Result struct {
+	System            string  `json:"system"`
+	API               string  `json:"api"`
+	Workload          string  `json:"workload"`
+	RequestsPerSecond float64 `json:"requests_per_s"`
+	P50Milliseconds   float64 `json:"p50_ms"`
+	P99Milliseconds   float64 `json:"p99_ms"`
+	// CPUMicroseconds is the servers' CPU time per request, by role. It is empty on systems other than Linux.
+	CPUMicroseconds map[string]float64 `json:"cpu_us_per_request"`
+	// PeerByteRatio is the bytes that Holdfast's gateways fetched from peers, over the bytes that clients read.
+	PeerByteRatio float64 `json:"peer_byte_ratio,omitempty"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	Options Options  `json:"options"`
+	Results []Result `json:"results"`
+}
+
+// WriteSummary writes the report as text.
+func (r *Report) WriteSummary(writer io.Writer) error {
+	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
+	_, _ = fmt.Fprintln(table, "system\tapi\tworkload\treq/s\tp50 ms\tp99 ms\tpeer bytes\tCPU us/request") // Flush reports write errors.
+	for _, result := range r.Results {
+		var costs []string
+		for _, role := range slices.Sorted(maps.Keys(result.CPUMicroseconds)) {
+			if cost := result.CPUMicroseconds[role]; cost >= 0.5 {
+				costs = append(costs, fmt.Sprintf("%s %.0f", role, cost))
+			}
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%.2f\t%.1f\t%.3f\t%s\n", result.System, result.API, result.Workload,
+			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, result.PeerByteRatio, strings.Join(costs, ", "))
+	}
+	return table.Flush()
+}
