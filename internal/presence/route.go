@@ -21,8 +21,7 @@ const maxInterruptions = 3
 //  4. the unresponsive ones of both kinds, except a home gateway that would block after another has responded;
 //  5. the link that step 1 skipped.
 //
-// In steps 2 and 3 a call moves on as soon as its gateway becomes unresponsive. In every step it starts again when its
-// route stalls; see RouteMonitor. So it may reach the peer more than once.
+// A call starts again when its route stalls (see RouteMonitor), so it may reach the peer more than once.
 func (v *View) Route(peerID uint64) link.Caller { return peerCaller{view: v, peerID: peerID} }
 
 type peerCaller struct {
@@ -54,14 +53,14 @@ func (c peerCaller) tryRoutes(ctx context.Context, request link.Request) (link.R
 		if response, err := c.tryRelayedRoutes(ctx, request); !shouldTryNextRoute(ctx, err) {
 			return response, err
 		}
-		return c.callRoute(ctx, direct, direct.caller.Call, request)
+		return c.callRoute(ctx, direct, request)
 	}
-	response, err := c.callRoute(ctx, direct, direct.caller.Call, request)
+	response, err := c.callRoute(ctx, direct, request)
 	if !link.IsTransportError(err) {
 		return response, err
 	}
 	if replacement, _ := c.view.getDirectRoute(c.peerID); replacement != nil && replacement != direct {
-		return c.callRoute(ctx, replacement, replacement.caller.Call, request)
+		return c.callRoute(ctx, replacement, request)
 	}
 	return c.tryRelayedRoutes(ctx, request)
 }
@@ -77,12 +76,7 @@ func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) 
 			deferred = append(deferred, route)
 			continue
 		}
-		// Cancelling a call through the only gateway would gain nothing.
-		call := route.relay.monitor.CallUntilStall
-		if len(routes) == 1 {
-			call = route.caller.Call
-		}
-		response, err := c.callRoute(ctx, route, call, request)
+		response, err := c.callRoute(ctx, route, request)
 		if !shouldTryNextRoute(ctx, err) {
 			return response, err
 		}
@@ -97,7 +91,7 @@ func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) 
 		if hasResponse && route.relay.monitor.IsProbeLate() && !slices.Contains(routes[:linkedCount], route) {
 			continue
 		}
-		response, err := c.callRoute(ctx, route, route.caller.Call, request)
+		response, err := c.callRoute(ctx, route, request)
 		if !shouldTryNextRoute(ctx, err) {
 			return response, err
 		}
@@ -109,12 +103,11 @@ func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) 
 	return link.Response{}, lastError
 }
 
-// callRoute runs call, which uses route, under the route's monitor.
-func (c peerCaller) callRoute(ctx context.Context, route *RouteMonitor, call link.CallerFunc, request link.Request) (link.Response, error) {
+func (c peerCaller) callRoute(ctx context.Context, route *RouteMonitor, request link.Request) (link.Response, error) {
 	if interrupt := route.beginCall(); c.interruptionCount < maxInterruptions {
 		request.Interrupt = interrupt
 	}
-	response, err := call(ctx, request)
+	response, err := route.caller.Call(ctx, request)
 	route.endCall(err)
 	return response, err
 }

@@ -18,7 +18,7 @@ const (
 	routeCheckInterval = 100 * time.Millisecond
 	// A route is stalled when its probe outlasts a later one on another route by that one's round trip and stallMargin.
 	stallMargin = 150 * time.Millisecond
-	// routeProbeTimeout also ends a stall's verdict, which the next call then has to renew.
+	// After routeProbeTimeout a stalled route is tried again.
 	routeProbeTimeout = 30 * time.Second
 	// After alternativeProbeTimeout the other routes are listed again, because the peer may have opened a new link.
 	alternativeProbeTimeout = time.Second
