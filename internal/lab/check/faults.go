@@ -20,8 +20,8 @@ import (
 
 const (
 	// signalDelay lets a process stop after SIGSTOP.
-	signalDelay    = 50 * time.Millisecond
-	rottenBitCount = 24
+	signalDelay     = 50 * time.Millisecond
+	flippedBitCount = 24
 )
 
 // injection is one planned fault.
@@ -207,7 +207,7 @@ func (t *testbed) injectBitRot(name string, random *rand.Rand) (heal, error) {
 		}
 		return nil
 	})
-	for count := 0; count < rottenBitCount && len(paths) > 0; count++ {
+	for count := 0; count < flippedBitCount && len(paths) > 0; count++ {
 		if err := flipBit(paths[random.IntN(len(paths))], random); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

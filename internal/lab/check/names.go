@@ -1,29 +1,19 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
-	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
-const (
-	// Writes go to the newest writtenKeyCount keys, and a key is added every contendedFileLifetime. That bounds the
-	// changes with an unknown outcome of each key, any of which can explain a later read.
-	writtenKeyCount      = 6
-	linearizationTimeout = 10 * time.Second
-	// disksToLoseFile is the number of peers' disks whose faults can destroy an acknowledged file.
-	disksToLoseFile = 3
-)
+// Writes go to the newest writtenKeyCount keys, and a key is added every contendedFileLifetime. That bounds the changes
+// with an unknown outcome of each key, any of which can explain a later read.
+const writtenKeyCount = 6
 
 // NameOperation is one request for a named object, and its answer.
 type NameOperation struct {
@@ -149,57 +139,4 @@ func (w *Workload) decodeMetadata(answer []byte) string {
 		}
 	}
 	return fmt.Sprintf("metadata %.300q", answer)
-}
-
-// checkNames requires that each key is linearizable, and readable in the last audit.
-func (v *verifier) checkNames(operations []NameOperation, clockError time.Duration) {
-	slices.SortFunc(operations, func(a, b NameOperation) int { return cmp.Compare(a.Start, b.Start) })
-	operationsByKey, alteredPeers := map[string][]NameOperation{}, map[string]bool{}
-	for _, operation := range operations {
-		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
-		v.report.Answers["named "+operation.describeMethod()+" "+describeStatus(operation.Status)]++
-	}
-	for peer := range v.peers {
-		if v.hasFault(peer, altersDisk, minTime, maxTime) {
-			alteredPeers[peer] = true
-		}
-	}
-	for _, key := range listSortedKeys(operationsByKey) {
-		history := operationsByKey[key]
-		last := history[len(history)-1]
-		describe := func() string { return "key " + key + ":" + v.describeNameOperations(history) }
-		if last.IsAudit && len(alteredPeers) < disksToLoseFile {
-			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
-		}
-		result := checkLinearizability(convertNameOperations(history, clockError), linearizationTimeout)
-		v.require(RuleNameDecided, result != porcupine.Unknown, 0, history[0].Start, describe)
-		// The bucket exists throughout, so a change is never answered with 404.
-		isDenied := slices.ContainsFunc(history, func(o NameOperation) bool { return !o.isRead() && o.Status == http.StatusNotFound })
-		v.require(RuleNameOrder, result != porcupine.Illegal && !isDenied, 0, history[0].Start, describe)
-	}
-}
-
-// convertNameOperations numbers the values, and omits failed reads.
-func convertNameOperations(history []NameOperation, clockError time.Duration) (accesses []access) {
-	numbers := map[string]int{"": initialValue}
-	for _, operation := range history {
-		period := interval{operation.Start - clockError, operation.End + clockError}
-		if !operation.isAnswered() {
-			if period.end = maxTime; operation.isRead() {
-				continue
-			}
-		}
-		if _, ok := numbers[operation.Value]; !ok {
-			numbers[operation.Value] = len(numbers)
-		}
-		accesses = append(accesses, access{period, operation.isRead(), numbers[operation.Value]})
-	}
-	return accesses
-}
-
-func (v *verifier) describeNameOperations(history []NameOperation) (text string) {
-	for _, o := range history {
-		text += fmt.Sprintf(" %v %q from %.3f to %.3f s, status %d;", o.describeMethod(), o.Value, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status)
-	}
-	return text
 }

@@ -191,9 +191,3 @@ func getS3Status(err error) int {
 	}
 	return statusNoAnswer
 }
-
-func (v *verifier) checkS3Operations(operations []S3Operation) {
-	for _, operation := range operations {
-		v.require(operation.Rule, operation.Mismatch == "", 0, operation.Start, func() string { return operation.Mismatch })
-	}
-}

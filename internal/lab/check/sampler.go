@@ -18,7 +18,7 @@ import (
 const (
 	sampleInterval = 300 * time.Millisecond
 	// A process that is not scheduled for stallThreshold may have missed heartbeats, and so may its neighbors.
-	stallThreshold = 500 * time.Millisecond
+	stallThreshold = time.Second
 	stallPeriod    = 50 * time.Millisecond
 )
 

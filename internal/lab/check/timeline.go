@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 )
 
@@ -83,8 +82,8 @@ type timeline struct {
 	recoveryTime time.Duration
 }
 
-// findFault reports whether a fault with one of the effects overlaps the interval and satisfies isRelevant.
-func (t *timeline) findFault(effects effect, start, end Time, isRelevant func(*Fault) bool) bool {
+// hasMatchingFault reports whether a fault with one of the effects overlaps the interval and satisfies isRelevant.
+func (t *timeline) hasMatchingFault(effects effect, start, end Time, isRelevant func(*Fault) bool) bool {
 	for index := range t.faults {
 		fault := &t.faults[index]
 		if fault.Start <= end && start <= fault.End && faultEffects[fault.Kind]&effects != 0 && isRelevant(fault) {
@@ -95,7 +94,7 @@ func (t *timeline) findFault(effects effect, start, end Time, isRelevant func(*F
 }
 
 func (t *timeline) hasFault(node string, effects effect, start, end Time) bool {
-	return t.findFault(effects, start, end, func(f *Fault) bool { return f.affects(node) })
+	return t.hasMatchingFault(effects, start, end, func(f *Fault) bool { return f.affects(node) })
 }
 
 func (t *timeline) isPeer(node string) bool {
@@ -130,10 +129,10 @@ func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 
 // wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.
 func (t *timeline) wasImpaired(isSelected func(string) bool, start, end Time) bool {
-	return t.findFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool { return f.affectsAny(isSelected) })
+	return t.hasMatchingFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool { return f.affectsAny(isSelected) })
 }
 
-func (t *timeline) isQuiet(start, end Time) bool {
+func (t *timeline) isFaultFree(start, end Time) bool {
 	return !t.wasImpaired(isAnyNode, start, end)
 }
 
@@ -147,7 +146,7 @@ func (t *timeline) isReachable(gateway, peer string, start, end Time) bool {
 	unusableCount := 0
 	for _, relay := range t.gateways {
 		isCut := func(f *Fault) bool { return f.separates(relay, peer) || f.separates(relay, gateway) }
-		if t.hasFault(relay, stopsService, start, end) || t.findFault(cutsLinks, start, end, isCut) {
+		if t.hasFault(relay, stopsService, start, end) || t.hasMatchingFault(cutsLinks, start, end, isCut) {
 			unusableCount++
 		}
 	}
@@ -156,9 +155,20 @@ func (t *timeline) isReachable(gateway, peer string, start, end Time) bool {
 
 // wasDown reports whether the node certainly could not answer throughout.
 func (t *timeline) wasDown(node string, start, end Time) bool {
-	return t.findFault(stopsService, start, end, func(f *Fault) bool {
+	return t.hasMatchingFault(stopsService, start, end, func(f *Fault) bool {
 		return (f.Kind == faultKill || f.Kind == faultPause) && f.affects(node) && f.Injected <= start && end <= f.Healing
 	})
+}
+
+// findRecoveryEnd returns the first time from start on at which no node that satisfies isAwaited is impaired.
+func (t *timeline) findRecoveryEnd(start Time, isAwaited func(string) bool) Time {
+	end := start
+	for _, fault := range t.faults {
+		if fault.Start <= end && fault.affectsAny(isAwaited) {
+			end = max(end, fault.End+t.recoveryTime)
+		}
+	}
+	return end
 }
 
 // listExpiries returns the periods in which the peer may have been expired or rejoining. Such a period lasts until the peer
@@ -179,82 +189,9 @@ func (t *timeline) listExpiries(peer string, departureTimeout time.Duration, isA
 		if outage.end-outage.start < departureTimeout {
 			continue
 		}
-		for _, fault := range t.faults {
-			if fault.Start <= outage.end && fault.affectsAny(isAwaited) {
-				outage.end = max(outage.end, fault.End+t.recoveryTime)
-			}
-		}
+		outage.end = t.findRecoveryEnd(outage.end, isAwaited)
 		// The departure dates from the peer's last heartbeat, which precedes the fault.
 		expiries = append(expiries, interval{outage.start + departureTimeout - min(departureTimeout/4, time.Minute), outage.end})
 	}
 	return expiries
-}
-
-// span is the life of one intact copy on one disk. The copy appeared between notBefore and from, and disappeared
-// between until and notAfter, which is maxTime if the last sample has it.
-type span struct {
-	peer                             string
-	notBefore, from, until, notAfter Time
-}
-
-func (s *span) isCertain(start, end Time) bool { return s.from <= start && end <= s.until }
-
-func (s *span) isPossible(start, end Time) bool { return s.notBefore <= end && start <= s.notAfter }
-
-// disks is what the samples show.
-type disks struct {
-	// spans of a file are in order of appearance.
-	spans   map[FileKey][]*span
-	samples map[string][]interval
-}
-
-func newDisks(samples []Sample, clockError time.Duration) *disks {
-	d := &disks{spans: map[FileKey][]*span{}, samples: map[string][]interval{}}
-	slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.Start, b.Start) })
-	openSpans := map[string]map[FileKey]*span{}
-	for _, sample := range samples {
-		current, previous := interval{sample.Start - clockError, sample.End + clockError}, interval{minTime, minTime}
-		if earlier := d.samples[sample.Peer]; len(earlier) > 0 {
-			previous = earlier[len(earlier)-1]
-		} else {
-			openSpans[sample.Peer] = map[FileKey]*span{}
-		}
-		d.samples[sample.Peer] = append(d.samples[sample.Peer], current)
-		open, removed := openSpans[sample.Peer], sample.Removed
-		if sample.IsFull {
-			missing := maps.Clone(open)
-			for _, key := range sample.Added {
-				delete(missing, key)
-			}
-			removed = listSortedKeys(missing)
-		}
-		for _, key := range removed {
-			if ended := open[key]; ended != nil {
-				ended.until, ended.notAfter = previous.start, current.end
-				delete(open, key)
-			}
-		}
-		for _, key := range sample.Added {
-			if open[key] == nil {
-				open[key] = &span{peer: sample.Peer, notBefore: previous.start, from: current.end, notAfter: maxTime}
-				d.spans[key] = append(d.spans[key], open[key])
-			}
-		}
-	}
-	for peer, open := range openSpans {
-		for _, remaining := range open {
-			remaining.until = d.samples[peer][len(d.samples[peer])-1].start
-		}
-	}
-	return d
-}
-
-// findNextSample returns the end of the peer's first sample that starts after the time, or maxTime.
-func (d *disks) findNextSample(peer string, after Time) Time {
-	samples := d.samples[peer]
-	index := sort.Search(len(samples), func(i int) bool { return samples[i].start > after })
-	if index == len(samples) {
-		return maxTime
-	}
-	return samples[index].end
 }

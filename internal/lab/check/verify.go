@@ -215,7 +215,7 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	describe := func() string { return v.describeOperation(o) }
 	isRead := o.Method >= MethodGet
 	beginsAtCoordinator := func(f *Fault) bool { return f.Start >= o.Start && slices.ContainsFunc(f.Nodes, v.isCoordinator) }
-	if !isRead && v.findFault(anyOutage, o.Start, o.End, beginsAtCoordinator) {
+	if !isRead && v.hasMatchingFault(anyOutage, o.Start, o.End, beginsAtCoordinator) {
 		v.report.Paths[o.Method.String()+"s in flight when a coordinator's fault began"]++
 	}
 	switch {
@@ -231,11 +231,10 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	case o.Message == truncatedBodyMessage:
 		v.require(RuleExactRead, v.hasFault(o.Gateway, anyOutage, o.Start, o.End), f.key, o.Start, describe)
 	default:
-		// The only explicit error is 503, unless the gateway's own disk fails.
-		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable || v.hasFault(o.Gateway, stopsService, o.Start, o.End)
+		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable
 		v.require(RuleExactRead, isExplicit, f.key, o.Start, describe)
 	}
-	if isRead && o.Method != MethodHead && f.mustExist(o.Start, o.End) {
+	if isRead && f.mustExist(o.Start, o.End) {
 		v.checkReadability(f, o)
 	}
 }
@@ -278,9 +277,9 @@ func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 func (v *verifier) mayBeDeadGeneration(f *fileHistory, s *span, before Time) bool {
 	for _, put := range f.puts {
 		// The gateway may abort and retry within one request.
-		mayHaveDied := put.end == maxTime || f.mayBeDeleted(put.start, before) || !v.isQuiet(put.start, put.end)
+		mayHaveDied := put.end == maxTime || f.mayBeDeleted(put.start, before) || !v.isFaultFree(put.start, put.end)
 		if put.start < before && mayHaveDied && (f.countPuts(before) > 1 || v.wasImpaired(v.isServer, put.start, put.end)) &&
-			!v.isQuiet(min(put.start, s.notBefore), before) {
+			!v.isFaultFree(min(put.start, s.notBefore), before) {
 			return true
 		}
 	}

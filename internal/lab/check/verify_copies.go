@@ -11,6 +11,8 @@ const (
 	requiredGroupCount = 3
 	// repairLatency is how long after a file was below the floor its new copy may still appear.
 	repairLatency = 5 * time.Second
+	// An upload that took slowUploadTime may have replaced a silent holder.
+	slowUploadTime = 500 * time.Millisecond
 )
 
 // spread counts the distinct labels of a set of peers.
@@ -65,7 +67,7 @@ func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 	}
 	actual, available := v.countSpread(holders), v.countSpread(peers)
 	isSatisfied := actual.groups >= requiredGroupCount
-	if v.isQuiet(minTime, o.End) {
+	if v.isFaultFree(minTime, o.End) {
 		isSatisfied = isSatisfied && actual.timeZones >= min(2, available.timeZones) && actual.networks >= min(2, available.networks)
 	}
 	v.require(RuleAcknowledgement, isSatisfied, f.key, o.End, func() string {
@@ -117,6 +119,9 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 	for _, s := range f.spans {
 		times = append(times, s.from)
 		if len(f.spans) > limit {
+			if v.wasRestored(s) {
+				times = append(times, v.findRecoveryEnd(s.from, isAnyNode)+1)
+			}
 			for _, expiry := range v.expiries[s.peer] {
 				times = append(times, expiry.end+1)
 			}
@@ -132,7 +137,7 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 		var counted []string
 		presentCount := 0
 		for _, s := range f.spans {
-			if s.isCertain(at, end) && !v.wasRestored(s) {
+			if s.isCertain(at, end) && (!v.wasRestored(s) || at > v.findRecoveryEnd(s.from, isAnyNode)) {
 				if presentCount++; !v.mayBeExpired(s.peer, at, end) {
 					counted = append(counted, s.peer)
 				}
@@ -210,12 +215,12 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			continue
 		}
 		// An upload adds holders when too few answer, and its writes to the silent ones may still arrive.
-		if wasDelayed := !v.isQuiet(put.start, put.end) || put.end-put.start > stallThreshold; wasDelayed && v.mayBeInitial(s, put) {
+		if wasDelayed := !v.isFaultFree(put.start, put.end) || put.end-put.start > slowUploadTime; wasDelayed && v.mayBeInitial(s, put) {
 			v.report.Paths["copies beyond the target from uploads that met a fault or a delay"]++
 			continue
 		}
 		start := s.notBefore - repairLatency
-		if start < put.end+2*sampleInterval && v.isQuiet(put.start, put.end) {
+		if start < put.end+2*sampleInterval && v.isFaultFree(put.start, put.end) {
 			// The initial copies are in the samples only shortly after the upload.
 			start = put.end + 2*sampleInterval
 		}
@@ -230,7 +235,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			rule = RuleRepairStorm
 		}
 		v.report.Paths["repair copies"]++
-		if v.findFault(anyOutage, s.notBefore-time.Second, s.from+time.Second, func(f *Fault) bool { return slices.ContainsFunc(f.Nodes, v.isCoordinator) }) {
+		if v.hasMatchingFault(anyOutage, s.notBefore-time.Second, s.from+time.Second, func(f *Fault) bool { return slices.ContainsFunc(f.Nodes, v.isCoordinator) }) {
 			v.report.Paths["repair copies within 1 s of a coordinator fault"]++
 		}
 		v.require(rule, len(reachable) < v.settings.Floor, f.key, s.from, func() string {
@@ -245,19 +250,19 @@ func (v *verifier) mayBeReindexed(f *fileHistory, s *span) bool {
 	for _, previous := range slices.Backward(f.spans) {
 		if previous.peer == s.peer && previous.notAfter <= s.from {
 			isEmptied := func(fault *Fault) bool { return fault.Kind == faultEmptyDisk && fault.affects(s.peer) }
-			return v.hadBitRot(s.peer, previous.until, previous.notAfter) && !v.findFault(altersDisk, previous.notAfter, s.notBefore, isEmptied)
+			return v.hadBitRot(s.peer, previous.until, previous.notAfter) && !v.hasMatchingFault(altersDisk, previous.notAfter, s.notBefore, isEmptied)
 		}
 	}
 	return false
 }
 
 func (v *verifier) hadBitRot(peer string, start, end Time) bool {
-	return v.findFault(altersDisk, start, end, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
+	return v.hasMatchingFault(altersDisk, start, end, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
 }
 
 // wasServing reports whether no fault can have made a shard's leader discount the copy.
 func (v *verifier) wasServing(s *span, start, end Time) bool {
-	return !v.findFault(anyOutage, start-v.recoveryTime, end, func(f *Fault) bool { return v.mayLookOffline(s.peer, f) }) &&
+	return !v.hasMatchingFault(anyOutage, start-v.recoveryTime, end, func(f *Fault) bool { return v.mayLookOffline(s.peer, f) }) &&
 		!v.hasFault(s.peer, altersDisk, s.notBefore, end) && !v.mayBeExpired(s.peer, start, end)
 }
 
@@ -265,7 +270,7 @@ func (v *verifier) wasServing(s *span, start, end Time) bool {
 // recovered from the faults that the upload met.
 func (v *verifier) mayBeInitial(s *span, put interval) bool {
 	end := put.end
-	if !v.isQuiet(put.start, put.end) {
+	if !v.isFaultFree(put.start, put.end) {
 		end += v.recoveryTime
 	}
 	for _, fault := range v.faults {

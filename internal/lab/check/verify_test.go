@@ -107,6 +107,16 @@ func TestRules(t *testing.T) {
 		s.addFault(faultBitRot, 39, 41, "p3")
 		s.gaps["p3"] = [2]float64{40, 60}
 	}
+	restoreFifthCopy := func(s *script, removalTime float64) {
+		s.addFault(faultKill, 20, 25, "p0")
+		s.setCopies(22, 999, "p3")
+		s.addFault(faultOldDisk, 39, 41, "p4")
+		s.setCopies(40, removalTime, "p4")
+	}
+	failNameAudit := func(s *script, emptiedPeers ...string) {
+		s.addFault(faultEmptyDisk, 30, 32, emptiedPeers...)
+		s.NameOperations = []NameOperation{{Key: "key", Method: MethodGet, IsAudit: true, Start: convertSeconds(90), End: convertSeconds(91), Status: 503}}
+	}
 	listKey := func(s *script, value string) {
 		s.NameOperations = []NameOperation{
 			{Key: "key", Method: MethodPut, IsMultipart: true, Value: "value", Start: convertSeconds(20), End: convertSeconds(21), Status: 200},
@@ -123,12 +133,12 @@ func TestRules(t *testing.T) {
 		"ThirdCopyIsUnsynced":  {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
 		"ThirdCopyIsWiped":     {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
 		"WrongBytes":           {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
-		"InternalError":        {RuleExactRead, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
-		"NotFoundAfterPut":     {RuleNotFound, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
+		"InternalError":        {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
+		"NotFoundAfterPut":     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
 		"NotFoundDuringPut":    {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
 		"UnknownDeleteApplied": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
 		"UnknownDeleteIgnored": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
-		"UnsentDelete":         {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
+		"UnsentDelete":         {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
 		"ReadAfterDelete":      {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
 		"ReadBeforeUpload":     {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
 		"ReadWithoutLease": {"", func(s *script) {
@@ -155,28 +165,32 @@ func TestRules(t *testing.T) {
 			fresh.File, fresh.IsAudit = testFile+1, true
 			audit(s, 200, "p0", "p1", "p2")
 		}},
-		"HoldersAreNotListed":  {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
-		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
-		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
-		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
-		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
-		"DepartedCopiesCount":  {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
-		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
-		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
-		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
-		"CopyBesideMinority":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
-		"CopyWithoutGateway":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
-		"CopyOfSlowUpload":     {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
-		"CopyAfterSlowUpload":  {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
-		"RottenCopyReturns":    {"", regainRottenCopy},
-		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
-		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
-		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
-		"ChangeIsNotFound":     {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
-		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
-		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
-		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
-		"Crash":                {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+		"HoldersAreNotListed":                 {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
+		"RestoredCopyIsRemoved":               {"", func(s *script) { restoreFifthCopy(s, 43) }},
+		"RestoredCopyStays":                   {RuleCopyLimit, func(s *script) { restoreFifthCopy(s, 999) }},
+		"NameOfDestroyedFileIsUnreadable":     {"", func(s *script) { failNameAudit(s, "p0", "p1", "p2"); s.setCopies(10, 31, "p0", "p1", "p2") }},
+		"NameIsUnreadableAfterOtherDisksFail": {RuleConvergence, func(s *script) { failNameAudit(s, "p3", "p4", "p5") }},
+		"CopyDisappears":                      {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
+		"ExpiredCopyIsDropped":                {"", func(s *script) { replaceExpiredHolder(s, 62) }},
+		"ExpiredCopyStays":                    {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"DropBreaksSpread":                    {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
+		"DepartedCopiesCount":                 {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"CopyAtFloor":                         {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
+		"CopyAfterOutage":                     {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"CopyBesideQuorum":                    {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
+		"CopyBesideMinority":                  {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
+		"CopyWithoutGateway":                  {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
+		"CopyOfSlowUpload":                    {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
+		"CopyAfterSlowUpload":                 {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
+		"RottenCopyReturns":                   {"", regainRottenCopy},
+		"CopyToEmptiedDisk":                   {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
+		"KeyIsListed":                         {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":                      {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":                    {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
+		"PhantomCopy":                         {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":                    {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":                    {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                               {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const linearizationTimeout = time.Minute
+
+// checkNames requires that each key is linearizable, and readable in the last audit.
+func (v *verifier) checkNames(operations []NameOperation, clockError time.Duration) {
+	slices.SortFunc(operations, func(a, b NameOperation) int { return cmp.Compare(a.Start, b.Start) })
+	operationsByKey, mayBeLost := map[string][]NameOperation{}, v.hasDestroyedFile()
+	for _, operation := range operations {
+		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
+		v.report.Answers["named "+operation.describeMethod()+" "+describeStatus(operation.Status)]++
+	}
+	for _, key := range listSortedKeys(operationsByKey) {
+		history := operationsByKey[key]
+		last := history[len(history)-1]
+		describe := func() string { return "key " + key + ":" + v.describeNameOperations(history) }
+		if last.IsAudit && !mayBeLost {
+			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
+		}
+		result := checkLinearizability(convertNameOperations(history, clockError), linearizationTimeout)
+		v.require(RuleNameDecided, result != porcupine.Unknown, 0, history[0].Start, describe)
+		// The bucket exists throughout, so a change is never answered with 404.
+		isDenied := slices.ContainsFunc(history, func(o NameOperation) bool { return !o.isRead() && o.Status == http.StatusNotFound })
+		v.require(RuleNameOrder, result != porcupine.Illegal && !isDenied, 0, history[0].Start, describe)
+	}
+}
+
+// convertNameOperations numbers the values, and omits failed reads.
+func convertNameOperations(history []NameOperation, clockError time.Duration) (accesses []access) {
+	numbers := map[string]int{"": initialValue}
+	for _, operation := range history {
+		period := interval{operation.Start - clockError, operation.End + clockError}
+		if !operation.isAnswered() {
+			if period.end = maxTime; operation.isRead() {
+				continue
+			}
+		}
+		if _, ok := numbers[operation.Value]; !ok {
+			numbers[operation.Value] = len(numbers)
+		}
+		accesses = append(accesses, access{period, operation.isRead(), numbers[operation.Value]})
+	}
+	return accesses
+}
+
+func (v *verifier) describeNameOperations(history []NameOperation) (text string) {
+	for _, o := range history {
+		text += fmt.Sprintf(" %v %q from %.3f to %.3f s, status %d;", o.describeMethod(), o.Value, v.getSeconds(o.Start), v.getSeconds(o.End), o.Status)
+	}
+	return text
+}
+
+// hasDestroyedFile reports whether disk faults destroyed as many copies of some file as an acknowledgement needs, and
+// none remains. The history does not tell which file a name refers to.
+func (v *verifier) hasDestroyedFile() bool {
+	for _, spans := range v.spans {
+		destroyedCount, hasCopy := 0, false
+		for _, s := range spans {
+			if hasCopy = hasCopy || s.notAfter == maxTime; v.wasDestroyed(s, altersDisk) {
+				destroyedCount++
+			}
+		}
+		if !hasCopy && destroyedCount >= requiredGroupCount {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *verifier) checkS3Operations(operations []S3Operation) {
+	for _, operation := range operations {
+		v.require(operation.Rule, operation.Mismatch == "", 0, operation.Start, func() string { return operation.Mismatch })
+	}
+}
