@@ -64,3 +64,14 @@ func TestRepeatedAppendProtectsCopyFromLowerSurplusRemoval(t *testing.T) {
 	f.expectCode(f.removeSurplusCopy(second), link.CodeOK)
 	f.expectFiles(first, second)
 }
+
+func TestDelayedRewriteKeepsHigherPlacement(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 100)
+	f.placement = 2
+	f.storeFiles(file)
+	f.damageFile(file, 0)
+	f.placement = 1
+	f.storeFiles(file)
+	f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
+	f.expectFiles(file)
+}

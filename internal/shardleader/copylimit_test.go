@@ -148,6 +148,45 @@ func TestSlotOfExpiredPeerDoesNotBlockRepair(t *testing.T) {
 	})
 }
 
+func TestPeerSeenByGatewayKeepsSlotBesideRejoiningHolder(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		s.setOnline(false, file.complete[0])
+		time.Sleep(3*policyDay - policyHour)
+		s.setOnline(false, file.rejoining)
+		s.withLock(func() { s.peers[file.complete[0]-1].lastSeen = time.Now() })
+		s.setRefusesWrites(false, file.lacking...)
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file.simulatedFile, file.rejoining, file.complete[0], file.complete[1])
+	})
+}
+
+func TestPolicyIsNotOfferedUnwritableSlot(t *testing.T) {
+	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
+		// A new leader has no failed destinations.
+		s.stopLeader()
+		s.startLeader()
+		m := s.leader.Load().maintenance
+		s.require(m.inspectState(s.t.Context(), func() {
+			actual, expected := m.describeVolume(m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
+			if len(actual) != 1 || actual[0] != expected {
+				s.t.Errorf("UnwritableHolders is %v; expected only %d", actual, expected)
+			}
+		}))
+	})
+}
+
+func TestBlockedReconciliationBacksOff(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		time.Sleep(minRetryDelay << maxRetryDoubles)
+		m := s.leader.Load().maintenance
+		s.require(m.inspectState(s.t.Context(), func() {
+			if count := m.volumes[file.volumeID].work.cleanup.failureCount; count > 2*maxRetryDoubles {
+				s.t.Errorf("cleanup failed %d times; expected at most %d", count, 2*maxRetryDoubles)
+			}
+		}))
+	})
+}
+
 func TestTransferIsNotActivatedAfterHolderRejoins(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, smallFileSize)[0]
@@ -246,6 +285,9 @@ func TestDeletedContentCountsItsRejoiningCopy(t *testing.T) {
 		s.setRefusesWrites(false, file.lacking...)
 		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, file.rejoining)
 		s.require(s.deleteFile(file.simulatedFile))
+		// A new leader has no open volume, so it would choose another one.
+		s.stopLeader()
+		s.startLeader()
 		time.Sleep(policyHour)
 		if _, err := s.storeFile(file.id, smallFileSize, 3); link.GetCode(err) != link.CodeUnavailable {
 			s.t.Fatalf("the upload returned %v; expected a refusal, because peer %d still has a copy", err, file.rejoining)

@@ -219,7 +219,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		pack := peer.getPack(request.VolumeId)
 		for _, file := range request.Files {
-			if request.Surplus {
+			if request.Surplus && request.Placement != 0 {
 				pack.files, pack.evictedPlacements[file.Generation] = pack.files.Subtract(seqset.Of(file.Generation)), request.Placement
 			} else {
 				pack.removed = pack.removed.Union(seqset.Of(file.Generation))
