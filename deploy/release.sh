@@ -17,12 +17,12 @@ for os in linux windows darwin; do
 		# The archive has the version that "holdfast version" prints.
 		version=$("$GO" version -m "$staging"/build/holdfast* | awk '$1 == "mod" { print $3 }' | tr -d '()')
 		name=holdfast-$version-$os-$arch
-		cp README.md "$staging/build/"
+		cp README.md CHANGELOG.md "$staging/build/"
 		cp -R docs "$staging/build/"
 		if [ -f LICENSE ]; then cp LICENSE "$staging/build/"; fi
 		if [ $os = linux ]; then
 			mkdir "$staging/build/deploy"
-			cp deploy/*.service deploy/*.toml "$staging/build/deploy/"
+			cp -R deploy/*.service deploy/*.toml deploy/prometheus "$staging/build/deploy/"
 		fi
 		mv "$staging/build" "$staging/$name"
 		if [ $os = windows ]; then
