@@ -37,6 +37,19 @@ type MeasureOptions struct {
 	Duration  time.Duration
 }
 
+// ValidateLoad returns an error that names the first parameter, other than those of Size, that is out of range.
+func (o *MeasureOptions) ValidateLoad() error {
+	switch {
+	case o.Duration <= 0 || o.Duration > 24*time.Hour:
+		return fmt.Errorf("duration is %v; expected more than 0 and at most 24h", o.Duration)
+	case o.BatchSize < 0 || o.BatchSize > wire.MaxLookupBatchSize:
+		return fmt.Errorf("batch-size is %d; expected 0 to %d", o.BatchSize, wire.MaxLookupBatchSize)
+	case min(o.LookupClientCount, o.CommitClientCount) < 0 || max(o.LookupClientCount, o.CommitClientCount) == 0:
+		return fmt.Errorf("lookup-clients is %d and commit-clients is %d; expected at least 0 each, and at least 1 client", o.LookupClientCount, o.CommitClientCount)
+	}
+	return nil
+}
+
 // OperationReport describes one kind of operation. Latencies include failed operations, and the retries within one.
 // A batch is one operation, except in PerSecond.
 type OperationReport struct {
@@ -86,11 +99,8 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	if !slices.ContainsFunc(directory.Credentials, func(credential *wire.Credential) bool { return credential.AccessKey == accessKey }) {
 		return nil, errors.New("the cluster was not created by catalog fill; commits without bytes would damage its catalog")
 	}
-	if err := options.Validate(directory.Settings); err != nil {
+	if err := errors.Join(options.ValidateLoad(), options.Validate(directory.Settings)); err != nil {
 		return nil, err
-	}
-	if options.BatchSize < 0 || options.BatchSize > wire.MaxLookupBatchSize {
-		return nil, fmt.Errorf("batch-size is %d; expected 0 to %d", options.BatchSize, wire.MaxLookupBatchSize)
 	}
 	var layouts []*shardLayout
 	for shard := range directory.Settings.ShardCount {

@@ -77,8 +77,8 @@ func newCatalogMeasureCommand() *cobra.Command {
 		Long:  "Give it the sizes that catalog fill had. Commits need a gateway and online peers. Exits with status 1 after a wrong answer.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.Duration <= 0 || options.Duration > 24*time.Hour {
-				return cliutil.UsageErrorf("duration is %v; expected more than 0 and at most 24h", options.Duration)
+			if err := options.ValidateLoad(); err != nil {
+				return cliutil.WithExitCode(cliutil.ExitUsage, err)
 			}
 			servers, err := remote.Connect(command.Context(), clusterFilePath, newProgressLogger(command))
 			if err != nil {

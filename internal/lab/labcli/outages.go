@@ -33,6 +33,9 @@ reports the unreachable files, the recovery time and the lost files. Baselines r
 	cliutil.RequireFlags(command, "trace")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Validate(); err != nil {
+			return cliutil.WithExitCode(cliutil.ExitUsage, err)
+		}
 		source, err := trace.Load(traceDirectory, options.Simulation.Seed)
 		if err != nil {
 			return err

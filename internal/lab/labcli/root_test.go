@@ -40,12 +40,17 @@ func TestTraceGenerateWritesLoadableTrace(t *testing.T) {
 
 func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"load":                      "[cluster gateway] is required",
-		"replay":                    "--trace is required",
-		"usage --role=gateway":      "--pid is required",
-		"benchmark --time-scale=0":  "time scale is 0",
-		"benchmark --read-rate=-1":  "read rate is -1",
-		"benchmark --target=2":      "target is 2",
+		"load":                                     "[cluster gateway] is required",
+		"replay":                                   "--trace is required",
+		"usage --role=gateway":                     "--pid is required",
+		"benchmark --time-scale=0":                 "time scale is 0",
+		"benchmark --read-rate=-1":                 "read rate is -1",
+		"benchmark --target=2":                     "target is 2",
+		"outages --trace=absent --target=2":        "target is 2",
+		"outages --trace=absent --outage-days=1":   "outage days are [1]",
+		"outages --trace=absent --baselines=other": `policy is "other"`,
+		"catalog measure --cluster-file=absent --batch-size=-1":    "batch-size is -1",
+		"catalog measure --cluster-file=absent --lookup-clients=0": "lookup-clients is 0",
 		"demo --peers=0":            "peers is 0",
 		"demo --mean-file-size=abc": `size is "abc"`,
 	} {

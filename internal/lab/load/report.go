@@ -140,9 +140,12 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 		table.AddRow("Unreachable files", "%.4f%% mean, %.4f%% worst", 100*r.MeanUnreachableShare, 100*r.WorstUnreachableShare)
 	}
 	table.AddRow("Miss rate", "%.6f, %d misses%s; %.6f in the worst hour (%d)", r.MissRate, r.MissCount, formatCounts(r.MissCauses), r.WorstHourMissRate, r.WorstHour)
-	if r.StatusSampleCount > 0 {
+	switch {
+	case r.StatusSampleCount > 0:
 		table.AddRow("Repair bytes", "%d (%s), and %s to complete initial copies", r.RepairBytes, formatBytes(r.RepairBytes), formatBytes(r.CompletionBytes))
-	} else {
+	case r.StatusErrorCount == 0:
+		table.AddRow("Repair bytes", "unknown: only slice 0 requests /v1/status")
+	default:
 		table.AddRow("Repair bytes", "unknown: every request for /v1/status failed")
 	}
 	return table.WriteRows(writer)

@@ -107,3 +107,12 @@ func TestFindLeastBusyRotatesOverTies(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryDistinguishesFailedStatusRequestsFromNone(t *testing.T) {
+	for errorCount, expected := range map[int64]string{0: "only slice 0 requests /v1/status", 2: "every request for /v1/status failed"} {
+		var text strings.Builder
+		if err := (&Report{StatusErrorCount: errorCount}).WriteSummary(&text); err != nil || !strings.Contains(text.String(), expected) {
+			t.Errorf("summary after %d status errors is %q, with error %v; expected %q", errorCount, text.String(), err, expected)
+		}
+	}
+}

@@ -36,6 +36,39 @@ type Options struct {
 	ObservedDay float64
 }
 
+// Validate returns an error that names the first parameter that is out of range, whatever the trace.
+func (o *Options) Validate() error {
+	days := o.Simulation.Scenario.OutageDays
+	switch {
+	case len(days) == 0 || !(slices.Min(days) > o.Simulation.WarmupDays):
+		return fmt.Errorf("outage days are %v; expected at least one, each after the %v warm-up days", days, o.Simulation.WarmupDays)
+	case !(o.ObservedDay >= 0 && o.ObservedDay < slices.Min(days)):
+		return fmt.Errorf("observed day is %v; expected 0 to the first outage day, %v", o.ObservedDay, slices.Min(days))
+	}
+	for _, name := range o.listPolicies() {
+		simulation := o.buildSimulationOptions(name, Target{ISP: simulate.LargestLabel}, days)
+		if err := simulation.Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Options) listPolicies() []string {
+	return append([]string{o.Simulation.Settings.Name}, o.Baselines...)
+}
+
+func (o *Options) buildSimulationOptions(policyName string, target Target, days []float64) simulate.Options {
+	simulation := o.Simulation
+	simulation.SelectPolicy(policyName)
+	if o.ObservedDay > 0 {
+		days = append([]float64{o.ObservedDay}, days...)
+	}
+	scenario := &simulation.Scenario
+	scenario.OutageTimeZone, scenario.OutageISP, scenario.OutageDays = target.TimeZone, target.ISP, days
+	return simulation
+}
+
 // Target is a time zone or an ISP.
 type Target struct {
 	// TimeZone is a UTC offset in hours.
@@ -126,13 +159,11 @@ func Run(ctx context.Context, source *trace.Trace, options Options) (*Report, er
 }
 
 func planJobs(source *trace.Trace, options Options) (*Report, []*job, error) {
+	if err := options.Validate(); err != nil {
+		return nil, nil, err
+	}
 	days, targets := options.Simulation.Scenario.OutageDays, listTargets(source, max(options.ZoneCount, 0), max(options.ISPCount, 0))
-	switch {
-	case len(days) == 0 || !(slices.Min(days) > options.Simulation.WarmupDays):
-		return nil, nil, fmt.Errorf("outage days are %v; expected at least one, each after the %v warm-up days", days, options.Simulation.WarmupDays)
-	case !(options.ObservedDay >= 0 && options.ObservedDay < slices.Min(days)):
-		return nil, nil, fmt.Errorf("observed day is %v; expected 0 to the first outage day, %v", options.ObservedDay, slices.Min(days))
-	case len(targets) == 0:
+	if len(targets) == 0 {
 		return nil, nil, fmt.Errorf("zones is %d and ISPs is %d, which selects none of the trace's labels", options.ZoneCount, options.ISPCount)
 	}
 	report := &Report{OutageHours: options.Simulation.Scenario.OutageHours}
@@ -142,19 +173,9 @@ func planJobs(source *trace.Trace, options Options) (*Report, []*job, error) {
 		if target.PeerShare >= isolatedShare {
 			daysPerJob = 1
 		}
-		for _, name := range append([]string{options.Simulation.Settings.Name}, options.Baselines...) {
+		for _, name := range options.listPolicies() {
 			for jobDays := range slices.Chunk(days, daysPerJob) {
-				current := &job{resultIndex: len(report.Results), options: options.Simulation}
-				current.options.SelectPolicy(name)
-				if options.ObservedDay > 0 {
-					jobDays = append([]float64{options.ObservedDay}, jobDays...)
-				}
-				scenario := &current.options.Scenario
-				scenario.OutageTimeZone, scenario.OutageISP, scenario.OutageDays = target.TimeZone, target.ISP, jobDays
-				if err := current.options.Validate(); err != nil {
-					return nil, nil, err
-				}
-				jobs = append(jobs, current)
+				jobs = append(jobs, &job{resultIndex: len(report.Results), options: options.buildSimulationOptions(name, target, jobDays)})
 			}
 			report.Results = append(report.Results, Result{Target: target, Policy: name})
 		}
