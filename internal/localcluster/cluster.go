@@ -130,14 +130,21 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if err := c.openClusterFile(); err != nil {
 		return err
 	}
-	for _, name := range []string{nodesDirectoryName, logsDirectoryName, invitationsDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(c.options.Directory, name), 0o700); err != nil {
-			return err
-		}
+	if err := createSubdirectories(c.options.Directory); err != nil {
+		return err
 	}
 	c.authority = identity.NewAuthority(c.clusterFile.Key)
 	c.pool = link.NewPool(c.authority.NewClientTLS())
 	return c.writeInvitations(c.layout.listGatewayAddresses())
+}
+
+func createSubdirectories(directory string) error {
+	for _, name := range []string{nodesDirectoryName, logsDirectoryName, invitationsDirectoryName} {
+		if err := os.MkdirAll(filepath.Join(directory, name), 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) openClusterFile() (err error) {

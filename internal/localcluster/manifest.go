@@ -79,7 +79,7 @@ func (c *Cluster) Manifest() Manifest {
 		description := node.Node
 		description.Command = slices.Clone(description.Command)
 		if process := node.getRunningProcess(); process != nil {
-			description.PID = process.handle.Pid
+			description.PID = process.GetPID()
 		}
 		manifest.Nodes = append(manifest.Nodes, description)
 	}

@@ -3,11 +3,17 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
-	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
 )
+
+const logTailBytes = 1024
 
 var errNodeExited = errors.New("a node exited during start-up")
 
@@ -17,13 +23,13 @@ type node struct {
 	isDeferred bool
 
 	mutex   sync.Mutex
-	process *process
+	process *childprocess.Process
 }
 
-func (n *node) getRunningProcess() *process {
+func (n *node) getRunningProcess() *childprocess.Process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.process == nil || n.process.hasExited() {
+	if n.process == nil || n.process.HasExited() {
 		return nil
 	}
 	return n.process
@@ -31,18 +37,18 @@ func (n *node) getRunningProcess() *process {
 
 // stop asks the node to exit, and kills it after stopTimeout.
 func (n *node) stop() {
-	process := n.getRunningProcess()
-	if process == nil {
-		return
+	if process := n.getRunningProcess(); process != nil {
+		_ = process.Stop(stopTimeout)
 	}
-	process.isExitExpected.Store(true)
-	if terminateProcess(process.handle) == nil {
-		select {
-		case <-process.exited:
-		case <-time.After(stopTimeout):
-		}
+}
+
+func (n *node) buildCommand() *exec.Cmd {
+	command := exec.Command(n.Command[0], n.Command[1:]...)
+	if n.Role == RolePeer {
+		// The peer lowers GOMAXPROCS itself, but only after the runtime has allocated state for every core.
+		command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
-	_ = process.kill()
+	return command
 }
 
 func (c *Cluster) listNodes(roles ...string) []*node {
@@ -56,7 +62,7 @@ func (c *Cluster) findNode(name string) (*node, error) {
 	return nil, fmt.Errorf("the cluster has no node named %q", name)
 }
 
-func (c *Cluster) findRunningProcess(name string) (*process, error) {
+func (c *Cluster) findRunningProcess(name string) (*childprocess.Process, error) {
 	node, err := c.findNode(name)
 	if err != nil {
 		return nil, err
@@ -84,10 +90,10 @@ func (c *Cluster) StartNode(name string) error {
 	if c.isStopping.Load() {
 		return fmt.Errorf("cannot start node %s: the cluster is stopped", name)
 	}
-	if node.process != nil && !node.process.hasExited() {
-		return fmt.Errorf("node %s is already running with PID %d", name, node.process.handle.Pid)
+	if node.process != nil && !node.process.HasExited() {
+		return fmt.Errorf("node %s is already running with PID %d", name, node.process.GetPID())
 	}
-	node.process, err = startProcess(node.Node, func(state *os.ProcessState) {
+	node.process, err = childprocess.Start(node.buildCommand(), node.LogFile, func(state *os.ProcessState) {
 		c.options.Logger.Warn("node exited", "node", name, "state", state.String(), "log", node.LogFile)
 		c.failStartup(fmt.Errorf("%w: %s: %v; %s ends with:\n%s", errNodeExited, name, state, node.LogFile, readLogTail(node.LogFile)))
 	})
@@ -105,7 +111,7 @@ func (c *Cluster) KillNode(name string) error {
 	} else if err != nil {
 		return err
 	}
-	return process.kill()
+	return process.Kill()
 }
 
 // PauseNode suspends a running node, whose connections then stay open but silent. Windows does not support it.
@@ -114,7 +120,7 @@ func (c *Cluster) PauseNode(name string) error {
 	if err != nil {
 		return err
 	}
-	return pauseProcess(process.handle)
+	return process.Pause()
 }
 
 // ResumeNode continues a paused node.
@@ -123,7 +129,7 @@ func (c *Cluster) ResumeNode(name string) error {
 	if err != nil {
 		return err
 	}
-	return resumeProcess(process.handle)
+	return process.Resume()
 }
 
 // WipeNode kills a node if it is running, and removes its data directory.
@@ -135,9 +141,28 @@ func (c *Cluster) WipeNode(name string) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.process != nil {
-		if err := node.process.kill(); err != nil {
+		if err := node.process.Kill(); err != nil {
 			return err
 		}
 	}
 	return os.RemoveAll(node.DataDirectory)
+}
+
+// readLogTail returns the last complete lines of a log file, or the reason why it cannot.
+func readLogTail(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	offset, _ := file.Seek(-logTailBytes, io.SeekEnd) // A shorter file is read from its start.
+	data, err := io.ReadAll(io.LimitReader(file, logTailBytes))
+	if err != nil {
+		return err.Error()
+	}
+	tail := strings.TrimSpace(string(data))
+	if _, completeLines, ok := strings.Cut(tail, "\n"); ok && offset > 0 {
+		return completeLines
+	}
+	return tail
 }

@@ -20,6 +20,8 @@ const (
 	DefaultPeerCount = 24
 	// DefaultBasePort is the first port of a cluster started from the command line.
 	DefaultBasePort = 7400
+	// NoGatewayCache is the value of Options.GatewayCacheBytes that disables the cache.
+	NoGatewayCache = -1
 
 	defaultHeartbeatInterval = time.Second
 	generatedQuotaBytes      = 50e9
@@ -40,7 +42,7 @@ type Options struct {
 	Peers            []PeerOptions
 	// Settings defaults to the result of NewDefaultSettings.
 	Settings *wire.Settings
-	// GatewayCacheBytes is the size of each gateway's cache. Zero is the gateway's default; a negative value
+	// GatewayCacheBytes is the size of each gateway's cache. Zero is the gateway's default; NoGatewayCache
 	// disables the cache. It is not stored.
 	GatewayCacheBytes int64
 	// PublicRead allows file reads without a token. It is not stored.

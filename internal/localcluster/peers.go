@@ -3,16 +3,14 @@ package localcluster
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 )
 
 // StartPeers runs options.Peers against the gateways of a cluster whose servers run elsewhere, and does not wait for
-// them to connect. Of the other options, only Directory, Executable and Logger apply. The manifest's nodes are the
-// peers, in order; it has no gateways, and Client returns nil. The caller must call Stop.
+// them to connect. Of the other options, only Directory, Executable, PeerDelay, EditNode and Logger apply.
+// The manifest's nodes are the peers, in order; it has no gateways, and Client returns nil. The caller must call Stop.
 func StartPeers(ctx context.Context, options Options, authority *identity.Authority, gatewayAddresses []string) (*Cluster, error) {
 	if len(gatewayAddresses) == 0 {
 		return nil, fmt.Errorf("%w: the cluster has no gateway; start one first", ErrInvalidOptions)
@@ -20,10 +18,8 @@ func StartPeers(ctx context.Context, options Options, authority *identity.Author
 	if err := completeOptions(&options); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{nodesDirectoryName, logsDirectoryName, invitationsDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(options.Directory, name), 0o700); err != nil {
-			return nil, err
-		}
+	if err := createSubdirectories(options.Directory); err != nil {
+		return nil, err
 	}
 	unlock, err := fsutil.LockDirectory(options.Directory)
 	if err != nil {

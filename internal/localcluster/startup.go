@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -52,20 +52,8 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 }
 
 func checkHealth(ctx context.Context, gatewayURL string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gatewayURL+"/healthz", nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", request.URL, response.Status)
-	}
-	return nil
+	_, err := httpfetch.FetchBody(ctx, gatewayURL+"/healthz")
+	return err
 }
 
 func (c *Cluster) startCoordinators(ctx context.Context) error {

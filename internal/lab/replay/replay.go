@@ -62,14 +62,11 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 	clusterOptions := localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, BasePort: options.BasePort,
 		GatewayCount: options.GatewayCount, CoordinatorCount: options.CoordinatorCount, Settings: options.Settings,
-		GatewayCacheBytes: options.GatewayCacheBytes, PublicRead: options.PublicRead, Logger: options.Logger,
+		GatewayCacheBytes: cmp.Or(options.GatewayCacheBytes, localcluster.NoGatewayCache), PublicRead: options.PublicRead, Logger: options.Logger,
 		Peers: p.listPeerOptions(), PeerDelay: options.PeerDelay,
 		BeforePeers: func(ctx context.Context, cluster *localcluster.Cluster) error {
 			return r.importWarmup(ctx, cluster.Client(), cluster.GetPeerID)
 		},
-	}
-	if options.GatewayCacheBytes == 0 {
-		clusterOptions.GatewayCacheBytes = -1 // localcluster reads 0 as the gateway's default.
 	}
 	report := r.BuildReport()
 	options.Logger.Info("starting cluster", "peers", report.PeerCount, "online", report.OnlineAtStartCount, "directory", options.Directory)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
@@ -30,20 +31,18 @@ func (s *system) startExternalProcess(role, name string, environment []string, c
 	if err := os.MkdirAll(filepath.Join(directory, "data"), 0o700); err != nil {
 		return err
 	}
-	logFile, err := os.Create(directory + ".log")
+	command = s.pinCommand(command)
+	child, logPath := exec.Command(command[0], command[1:]...), directory+".log"
+	child.Dir = directory
+	child.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "TMPDIR=" + directory}, environment...)
+	process, err := childprocess.Start(child, logPath, func(state *os.ProcessState) {
+		s.options.Logger.Warn("server exited", "server", name, "state", state.String(), "log", logPath)
+	})
 	if err != nil {
 		return err
 	}
-	defer logFile.Close()
-	command = s.pinCommand(command)
-	process := exec.Command(command[0], command[1:]...)
-	process.Dir, process.Stdout, process.Stderr = directory, logFile, logFile
-	process.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "TMPDIR=" + directory}, environment...)
-	if err := process.Start(); err != nil {
-		return err
-	}
-	s.processes = append(s.processes, usage.Process{Role: role, PID: process.Process.Pid})
-	s.stopFunctions = append(s.stopFunctions, func() { _ = process.Process.Kill(); _ = process.Wait() })
+	s.processes = append(s.processes, usage.Process{Role: role, PID: process.GetPID()})
+	s.stopFunctions = append(s.stopFunctions, func() { _ = process.Kill() })
 	return nil
 }
 

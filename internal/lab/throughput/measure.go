@@ -1,13 +1,12 @@
 package throughput
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,8 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // maxFileCount is the number of distinct files in a run.
@@ -143,19 +144,16 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 	options := m.system.options
 	start := time.Now().Add(options.Warmup)
 	end := start.Add(options.Duration)
-	windowContext, cancel := context.WithDeadline(ctx, end)
+	observerContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var observers errgroup.Group
 	var roleUsage usage.Report
-	observers.Go(func() error {
-		time.Sleep(time.Until(start))
-		roleUsage = usage.Measure(windowContext, 2*options.Duration, func() []usage.Process { return m.system.processes })
-		return nil
+	observers.Go(func() (err error) {
+		if syncutil.Sleep(observerContext, time.Until(start)) {
+			roleUsage, err = m.observeServers(observerContext, end)
+		}
+		return err
 	})
-	observers.Go(func() error { time.Sleep(time.Until(start)); return m.measurePeerBytes(windowContext) })
-	for role, address := range m.system.debugAddresses {
-		observers.Go(func() error { time.Sleep(time.Until(start)); return m.saveProfile(role, address) })
-	}
 	latenciesByWorker := make([][]time.Duration, options.ConnectionCount)
 	err := m.runWorkers(ctx, func(ctx context.Context, c *client, workerIndex int) error {
 		random := rand.New(rand.NewPCG(uint64(start.UnixNano()), uint64(workerIndex)))
@@ -173,8 +171,10 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 		latenciesByWorker[workerIndex] = latencies
 		return nil
 	})
-	cancel()
-	if err := errors.Join(err, observers.Wait()); err != nil {
+	if err != nil {
+		cancel()
+	}
+	if err := cmp.Or(err, observers.Wait()); err != nil {
 		return err
 	}
 	latencies := slices.Concat(latenciesByWorker...)
@@ -189,6 +189,19 @@ func (m *measurement) measureRequests(ctx context.Context, send func(c *client, 
 		m.CPUMicroseconds[role] = 1e6 * u.MeanCores / m.RequestsPerSecond
 	}
 	return nil
+}
+
+// observeServers measures the servers' CPU time and peer traffic until end, and saves their profiles.
+func (m *measurement) observeServers(ctx context.Context, end time.Time) (usage.Report, error) {
+	windowContext, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	var group errgroup.Group
+	group.Go(func() error { return m.measurePeerBytes(windowContext) })
+	for role, address := range m.system.debugAddresses {
+		group.Go(func() error { return m.saveProfile(ctx, role, address) })
+	}
+	report := usage.Measure(windowContext, 2*m.system.options.Duration, func() []usage.Process { return m.system.processes })
+	return report, group.Wait()
 }
 
 // measurePeerBytes sets PeerByteRatio for the time until ctx ends.
@@ -209,15 +222,15 @@ func (m *measurement) measurePeerBytes(ctx context.Context) error {
 	return errors.Join(firstErr, err)
 }
 
-func (m *measurement) saveProfile(role, address string) error {
+func (m *measurement) saveProfile(ctx context.Context, role, address string) error {
 	options := m.system.options
-	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", address, options.Duration/time.Second))
+	ctx, cancel := context.WithTimeout(ctx, options.Duration+requestTimeout)
+	defer cancel()
+	profile, err := httpfetch.FetchBody(ctx, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", address, options.Duration/time.Second))
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	if err := errors.Join(err, os.MkdirAll(options.ProfileDirectory, 0o700)); err != nil {
+	if err := os.MkdirAll(options.ProfileDirectory, 0o700); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(options.ProfileDirectory, fmt.Sprintf("%s.%s.%s.%s.pprof", m.System, m.API, m.Workload, role)), profile, 0o600)

@@ -1,6 +1,7 @@
 package throughput
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -79,16 +80,13 @@ func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uin
 	if target > 0 {
 		settings.Target = target
 	}
-	if cacheBytes == 0 {
-		cacheBytes = -1
-	}
 	debugPorts, err := s.reservePorts(3)
 	if err != nil {
 		return err
 	}
 	s.releasePorts()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: s.directory, Executable: s.options.Executable, Settings: settings, GatewayCacheBytes: cacheBytes,
+		Directory: s.directory, Executable: s.options.Executable, Settings: settings, GatewayCacheBytes: cmp.Or(cacheBytes, localcluster.NoGatewayCache),
 		GatewayCount: s.options.GatewayCount, Peers: localcluster.GeneratePeers(s.options.PeerCount),
 		EditNode: func(node *localcluster.Node) {
 			if s.options.ProfileDirectory != "" && s.debugAddresses[node.Role] == "" {

@@ -42,6 +42,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if min(options.SmallFileCount, options.LargeFileCount) < options.ConnectionCount {
+		options.Logger.Warn("with fewer files than connections, concurrent reads share fetches, which raises uncached rates",
+			"small_files", options.SmallFileCount, "large_files", options.LargeFileCount, "connections", options.ConnectionCount)
+	}
 	report, content := &Report{Options: options}, newContentSource()
 	for _, name := range options.Systems {
 		results, err := measureSystem(ctx, &options, name, content)

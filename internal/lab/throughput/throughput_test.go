@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -52,4 +55,28 @@ func TestEveryBodyIsChecked(t *testing.T) {
 			t.Errorf("%s with an altered body returned %v", test.workload, err)
 		}
 	}
+}
+
+func TestErrorResponseIsNotSavedAsProfile(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	m := measurement{system: &system{
+		options:        &Options{ConnectionCount: 1, Duration: 100 * time.Millisecond, ProfileDirectory: t.TempDir()},
+		debugAddresses: map[string]string{"gateway": server.Listener.Addr().String()},
+	}}
+	err := m.measureRequests(t.Context(), func(*client, int, *rand.Rand) error { time.Sleep(time.Millisecond); return nil })
+	if err == nil || !strings.Contains(err.Error(), "404 Not Found") {
+		t.Errorf("error is %v; expected status 404", err)
+	}
+}
+
+func TestFailureDuringWarmupEndsMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := measurement{system: &system{options: &Options{ConnectionCount: 1, Warmup: time.Hour, Duration: time.Hour}}}
+		start := time.Now()
+		err := m.measureRequests(t.Context(), func(*client, int, *rand.Rand) error { return errWrongBody })
+		if elapsed := time.Since(start); !errors.Is(err, errWrongBody) || elapsed != 0 {
+			t.Errorf("error is %v after %v; expected errWrongBody without a delay", err, elapsed)
+		}
+	})
 }

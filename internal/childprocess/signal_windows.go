@@ -1,4 +1,4 @@
-package localcluster
+package childprocess
 
 import (
 	"errors"
@@ -9,9 +9,9 @@ import (
 func terminateProcess(process *os.Process) error { return process.Kill() }
 
 func pauseProcess(*os.Process) error {
-	return fmt.Errorf("pause a node on Windows: %w", errors.ErrUnsupported)
+	return fmt.Errorf("pause a process on Windows: %w", errors.ErrUnsupported)
 }
 
 func resumeProcess(*os.Process) error {
-	return fmt.Errorf("resume a node on Windows: %w", errors.ErrUnsupported)
+	return fmt.Errorf("resume a process on Windows: %w", errors.ErrUnsupported)
 }

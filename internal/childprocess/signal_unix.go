@@ -1,6 +1,6 @@
 //go:build unix
 
-package localcluster
+package childprocess
 
 import (
 	"os"
