@@ -84,3 +84,18 @@ predicate decides both.
 With the rule in place, 2 of the 12 seeds did not converge: a file stayed at two copies. An evicted copy's tombstone refused that generation for ever, so a
 holder that later regained a slot could never take the file again. Recording evictions in the catalog would not cover a peer that is dropped and chosen again.
 A surplus tombstone now names its placement, and readmission issues a new number. Tombstones without a placement keep their meaning.
+
+### Review of the rule
+
+A review ran more seeds, a wider random workload (deletes, uncommitted uploads, releases, refused orders and writes, restores; 300 seeds,
+9 peers, limits of 3 to 5; not committed) and 28 mutations of the guards. 16 mutations failed no test at first. 3 still fail none, because
+another check has the same effect.
+
+| Finding | Outcome |
+| --- | --- |
+| An uncommitted write to a later slot from before the return is not on record, so an earlier slot got one copy too many (4 of 300 seeds). The argument by slot order holds only while the rejoining holders stay the same. | Fixed: a holder counts for every live file until it is inventoried. An offline one thus blocks a copy until it returns or expires. Inventories omit pending generations. |
+| The policy saw only the least-replicated file. If no slot could take it, no other file of the volume was repaired. | Fixed: files with a destination come first. |
+| The slot of an expired peer counted as a copy while the rejoining holder was offline. | Fixed: cleanup commits that expiry. |
+| A repeated append did not raise a copy's placement, and a surplus tombstone raised a dropped pack's. | Fixed; the power-loss model found both. |
+| A holder without a slot that returns and leaves between two observations stays expired, and repair exceeds the limit (3 of 200 seeds of `TestRandomFaultsKeepPromisesAndConverge`; 0 of 200 when every visit is observed). | Open. It needs a query of the gateways for each expired holder before a write. |
+| Slot order ignores churn groups. If a file's third group is only in an unwritable slot, the file stays in two groups and its repeated upload is refused (48 of 3,000 files at the end of the wider workload). | Open. Repair never guaranteed three groups, but without a rejoining holder such an upload restores them. |

@@ -63,6 +63,8 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
 		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
+		case state.rejoinInventory != nil && !holder.Missing.IsEmpty() && !state.rejoinInventory.isRecorded(volume, holder):
+			plan.orders = append(plan.orders, m.planInventory(state.rejoinInventory, holder))
 		}
 		switch {
 		case !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring:

@@ -18,13 +18,17 @@ func isRejoining(holder *catalog.Holder, getClass classifier) bool {
 	return holder.State == catalog.HolderExpired && getClass(holder).includes(classCounted)
 }
 
-func countRejoining(volume *catalog.Volume, getClass classifier) (count int) {
+func listRejoiningPlacements(volume *catalog.Volume, getClass classifier) (placements seqset.Set) {
 	for index := range volume.Holders {
-		if isRejoining(&volume.Holders[index], getClass) {
-			count++
+		if holder := &volume.Holders[index]; isRejoining(holder, getClass) {
+			placements = placements.Union(seqset.Of(uint64(holder.Placement)))
 		}
 	}
-	return count
+	return placements
+}
+
+func countRejoining(volume *catalog.Volume, getClass classifier) int {
+	return int(listRejoiningPlacements(volume, getClass).Count())
 }
 
 // listUnwritableFiles returns the live and pending files that the copy limit forbids writing to a placement with a slot.
@@ -33,24 +37,29 @@ func countRejoining(volume *catalog.Volume, getClass classifier) (count int) {
 // The slots alone enforce the limit unless a holder is rejoining. Then the copies on record do not suffice to decide,
 // because a write from an earlier request or leader may be in flight. So each earlier slot counts as a copy, whether or
 // not it has the file, beside the copies of the later slots and the rejoining holders. The count that permitted a write
-// to the last slot that was written thus includes every other write.
+// to the last slot that was written thus includes every other write. Writes from before a return obeyed no such
+// order, so a holder also counts as a copy of every live file until it has been inventoried since.
 func (l *Leader) listUnwritableFiles(volume *catalog.Volume, placement uint32, getClass classifier) seqset.Set {
-	limit := l.Settings.GetCopyLimit()
-	if countRejoining(volume, getClass) == 0 {
+	rejoiningPlacements := listRejoiningPlacements(volume, getClass)
+	if rejoiningPlacements.IsEmpty() {
 		return ""
 	}
+	inventory := l.findRejoinInventory(volume.ID, rejoiningPlacements)
 	others, isEarlier := coverage{live: volume.Live.Union(volume.Pending)}, true
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
 		case holder.Placement == placement:
 			isEarlier = false
+		case holder.State == catalog.HolderExpired && !rejoiningPlacements.Contains(uint64(holder.Placement)):
 		case holder.State != catalog.HolderExpired && isEarlier:
 			others.add(others.live)
-		case holder.State != catalog.HolderExpired || isRejoining(holder, getClass):
+		case !inventory.isRecorded(volume, holder):
+			others.add(volume.ListPossibleCopies(holder).Union(volume.Live))
+		default:
 			others.add(volume.ListPossibleCopies(holder))
 		}
 	}
-	return others.listAtLeast(limit)
+	return others.listAtLeast(l.Settings.GetCopyLimit())
 }
 
 func (l *Leader) newLimitError(volumeID uint64) error {

@@ -165,6 +165,7 @@ func TestPolicyIsNotOfferedUnwritableSlot(t *testing.T) {
 		// A new leader has no failed destinations.
 		s.stopLeader()
 		s.startLeader()
+		time.Sleep(2 * maintenanceInterval)
 		m := s.leader.Load().maintenance
 		s.require(m.inspectState(s.t.Context(), func() {
 			actual, expected := m.describeVolume(m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
@@ -277,6 +278,28 @@ func TestUncommittedWritesCountAcrossLeaders(t *testing.T) {
 			s.t.Fatalf("the second upload returned %v; expected a refusal, because the first one's copy is on a departed peer", err)
 		}
 		s.requireDiskCopies(file.simulatedFile, copies...)
+	})
+}
+
+func TestUncommittedWriteBeforeReturnCounts(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		returning := s.listDiskCopies(file)[0]
+		s.setOnline(false, s.listGroup(int(returning-1)%12)...)
+		time.Sleep(4 * policyDay)
+		active := s.listHolders(file, catalog.HolderActive)
+		s.editPeers(func(peer *mockPeer) { peer.blocksCopies = true }, active...)
+		s.setRefusesWrites(true, active[0])
+		s.loseFile(true, file, active[0], active[2])
+		time.Sleep(policyHour)
+		// The upload reaches the last slot, and is not committed.
+		_, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.setOnline(true, returning)
+		time.Sleep(policyHour)
+		s.editPeers(func(peer *mockPeer) { peer.blocksCopies, peer.refusesWrites = false, false }, active...)
+		time.Sleep(2 * policyDay)
+		s.requireDiskCopies(file, returning, active[1], active[2])
 	})
 }
 

@@ -74,6 +74,8 @@ type Leader struct {
 	growSemaphore chan struct{}
 	maintenance   *maintenance
 	status        atomic.Pointer[wire.ShardStatus]
+	// rejoinInventories maps the ID of each volume with a rejoining holder to its *rejoinInventory.
+	rejoinInventories sync.Map
 
 	mutex   sync.Mutex
 	planner *policy.Planner

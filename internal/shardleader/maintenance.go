@@ -36,6 +36,8 @@ type volumeState struct {
 	reachable, counted coverage
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
+	// rejoinInventory is nil while no holder is rejoining.
+	rejoinInventory *rejoinInventory
 }
 
 // volumeWork is the state of a volume that has, or may need, a task.
@@ -209,6 +211,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	state.reachable = countCopies(volume, m.getAssessedClass, classReachable)
 	state.counted = countCopies(volume, m.getAssessedClass, classCounted)
 	m.totals.add(state, 1)
+	m.updateRejoinInventory(state)
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary.
 	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {

@@ -42,6 +42,9 @@ func TestUploadDoesNotRelyOnCopyThatWillBeDropped(t *testing.T) {
 		time.Sleep(policyHour)
 		s.requireReadable(4, file)
 		s.requireTargets(file, map[uint64]bool{active[0]: true, active[1]: true, active[2]: true})
+		if added := s.uploadFiles(1, smallFileSize)[0]; added.volumeID != file.volumeID {
+			s.t.Fatalf("new content is in volume %x; expected the open volume %x", added.volumeID, file.volumeID)
+		}
 	})
 }
 
