@@ -14,8 +14,6 @@ const (
 	// minProbeDelay is the least silence before a probe, and the least time that a peer gets to answer it.
 	minProbeDelay = 25 * time.Millisecond
 	probeTimeout  = 5 * time.Second
-	// quietBytes is what a peer's uplink could have sent during a silence before the peer is probed.
-	quietBytes = 2 << 10
 	// maxProbeSampleFactor, times the probe delay, is the longest round trip that counts as a sample.
 	maxProbeSampleFactor = 8
 	// reprobeInterval is the least time between probes of a peer that stays silent.
@@ -75,11 +73,10 @@ func (p *peerState) isOffline() bool {
 	return state == presence.Offline
 }
 
-// getQuietTime returns the silence after which the peer is probed. A very slow uplink sends in bursts that are far
-// apart, and answers to probes must not take a large share of it.
+// getQuietTime returns the silence after which the peer is probed.
 func (p *peerState) getQuietTime(now time.Time) time.Duration {
 	p.refreshPresence(now)
-	return max(p.scheduler.getProbeDelay(), convertSeconds(quietBytes*p.presence.secondsPerByte.loadValue()))
+	return max(p.scheduler.getProbeDelay(), convertSeconds(link.QuietBytes*p.presence.secondsPerByte.loadValue()))
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer

@@ -9,10 +9,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// A probe of a route pings the peer only after a silence in which its uplink could have sent quietBytes, within these
-// limits. A very slow uplink sends in bursts that are far apart, and pongs must not take a large share of it.
+// A probe of a route pings the peer only after a silence in which its uplink could have sent link.QuietBytes, within
+// these limits. The upper one leaves time to change routes before a fetch times out.
 const (
-	quietBytes   = 2 << 10
 	minQuietTime = 100 * time.Millisecond
 	maxQuietTime = time.Second
 )
@@ -58,5 +57,5 @@ func (s *session) getQuietTime() time.Duration {
 	if bytesPerSecond <= 0 {
 		return minQuietTime
 	}
-	return min(max(quietBytes*time.Second/time.Duration(bytesPerSecond), minQuietTime), maxQuietTime)
+	return min(max(link.QuietBytes*time.Second/time.Duration(bytesPerSecond), minQuietTime), maxQuietTime)
 }

@@ -128,7 +128,7 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 
 // run reads frames until the connection closes, then waits for the writer and the handlers.
 func (c *Conn) run() {
-	reader := frameReader{conn: c}
+	reader := frameReader{conn: c, lastPong: readClock()}
 	reader.mux, _ = c.options.Handler.(*Mux)
 	c.transport.beforeReceive = reader.prepareReceive
 	var err error

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -198,6 +199,43 @@ func TestKeepalive(t *testing.T) {
 		time.Sleep(time.Hour)
 		if answered.Err() != nil || answered.GetIdleTime() > 2*time.Second {
 			t.Errorf("answered connection has error %v and idle time %v", answered.Err(), answered.GetIdleTime())
+		}
+	})
+}
+
+func TestPingsShareOneFrameAndEndWithAnyByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, remote := startPipeConn(t, Options{})
+		results := make(chan error, 3)
+		for range cap(results) {
+			go func() { results <- conn.Ping(t.Context()) }()
+		}
+		testutil.RequireNoError(t, remote.SetReadDeadline(time.Now().Add(time.Second)))
+		sent, _ := io.ReadAll(remote) // It ends with the deadline.
+		if expected := appendFrameHeader(nil, framePing, 0, 0); !bytes.Equal(sent, expected) || len(results) > 0 {
+			t.Fatalf("sent %x, and %d pings returned; expected %x and none", sent, len(results), expected)
+		}
+		_, err := remote.Write([]byte{byte(frameResponse)})
+		testutil.RequireNoError(t, err)
+		for range cap(results) {
+			testutil.RequireNoError(t, <-results)
+		}
+	})
+}
+
+func TestReceiverReportsProgressWithinFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, remote := startPipeConn(t, Options{Handler: echoHandler})
+		frame := newTestMessage(1, false, make([]byte, 4000)).appendFrame(nil, 4000)
+		testutil.RequireNoError(t, remote.SetReadDeadline(time.Now().Add(testTimeout)))
+		for offset := 0; offset < 3000; offset += 1000 {
+			time.Sleep(progressInterval + time.Millisecond)
+			_, err := remote.Write(frame[offset : offset+1000])
+			testutil.RequireNoError(t, err)
+			received := make([]byte, frameHeaderSize)
+			if _, err := io.ReadFull(remote, received); err != nil || frameType(received[0]) != framePong {
+				t.Fatalf("after the bytes from offset %d, received %x and %v; expected a pong", offset, received, err)
+			}
 		}
 	})
 }

@@ -75,6 +75,7 @@ func newTransport(socket net.Conn) *transport {
 	t := &transport{Conn: socket}
 	t.reader, t.writer = configureSocket(socket)
 	t.lastReceive.Store(readClock())
+	t.lastSend.Store(readClock())
 	return t
 }
 

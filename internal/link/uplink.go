@@ -19,6 +19,10 @@ const (
 	minUplinkDelay  = time.Millisecond
 )
 
+// QuietBytes is what an uplink could have sent during a silence before its owner should be probed. A very slow uplink
+// sends in bursts that are far apart, and answers to probes must not take a large share of it.
+const QuietBytes = 2 * minQuantum
+
 // Uplink is a token bucket over the TLS records that several connections send.
 //
 // Bulk data is sent one quantum at a time while the balance is not negative. Control frames and small messages may

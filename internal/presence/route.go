@@ -9,7 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/liveness"
 )
 
-// maxInterruptions is how often a call leaves a stalled route. It then stays on its route, so that wrong verdicts
+// maxInterruptions is how often a call leaves a stalled route. It then stays on its route, so that false positives
 // cannot fail it.
 const maxInterruptions = 3
 
