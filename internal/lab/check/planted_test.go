@@ -105,12 +105,18 @@ var plantedBugs = []struct {
 	{"OnlyFirstHolderIsAsked", RuleReadability, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
 	}},
+	{"CallsStayOnStalledRoute", RuleReadability, 1, 5, "link-stall:peer-link", []SourceEdit{
+		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
+	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/shardleader/cleanup.go", "cmp.Or(dead, holder.Unremoved)", "cmp.Or(dead, holder.Unremoved).Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, 3, 3, "kill:peers", []SourceEdit{
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+	}},
+	{"RejoiningCopiesDoNotCount", RuleWriteLimit, 1, 6, "kill:rejoin", []SourceEdit{
+		{"internal/shardleader/copylimit.go", "func isRejoining(holder *catalog.Holder, getClass classifier) bool {", "func isRejoining(holder *catalog.Holder, getClass classifier) bool {\nreturn false"},
 	}},
 	{"RepairAboveFloor", RuleFloor, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
@@ -150,6 +156,10 @@ func TestPlantedBugs(t *testing.T) {
 			if strings.HasSuffix(bug.scenario, targetLeaderLink) {
 				// Only a partition that outlasts the connection, and ends with a retransmission delay, makes a duplicate.
 				options.Duration = 90 * time.Second
+			}
+			if strings.HasSuffix(bug.scenario, targetPeerLink) || strings.HasSuffix(bug.scenario, targetRejoin) {
+				// One sequence takes up to 35 s, and not every one reaches its state.
+				options.Duration = 150 * time.Second
 			}
 			if options.UsesLoopDisks && os.Geteuid() != 0 {
 				t.Skip("loop disks need root")

@@ -19,6 +19,8 @@ const (
 	RuleReadability     = "readability"
 	RuleNoDeletion      = "no-deletion"
 	RuleCopyLimit       = "copy-limit"
+	RuleWriteLimit      = "write-limit"
+	RuleRejoinLimit     = "rejoin-limit"
 	RuleFloor           = "floor"
 	RuleRepairStorm     = "repair-storm"
 	RulePhantomCopy     = "phantom-copy"

@@ -127,7 +127,7 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 			}
 		}
 	}
-	maxCounted, maxPresent := 0, 0
+	maxCounted, maxPresent, isReported := 0, 0, map[string]bool{}
 	for _, at := range times {
 		// Between two samples, a deleted copy may be removed and written again unnoticed.
 		end := at
@@ -144,11 +144,15 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 			}
 		}
 		maxCounted, maxPresent = max(maxCounted, len(counted)), max(maxPresent, presentCount)
-		v.require(RuleCopyLimit, len(counted) <= limit, f.key, at, func() string {
-			return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
-		})
-		if len(counted) > limit {
-			break
+		rule := RuleCopyLimit
+		if len(counted) > limit && len(counted)-v.countUndroppableCopies(f, counted, at) <= limit {
+			rule = RuleRejoinLimit
+		}
+		if !isReported[rule] {
+			isReported[rule] = len(counted) > limit
+			v.require(rule, len(counted) <= limit, f.key, at, func() string {
+				return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
+			})
 		}
 	}
 	if maxCounted == limit {
@@ -157,6 +161,20 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 	if maxPresent > limit {
 		v.report.Paths["files whose expired holder's slot was reused"]++
 	}
+}
+
+// countUndroppableCopies counts the holders that may have expired with the file, and without which the other holders
+// span too few churn groups.
+func (v *verifier) countUndroppableCopies(f *fileHistory, holders []string, at Time) (count int) {
+	for index, peer := range holders {
+		hasReturned := slices.ContainsFunc(f.spans, func(s *span) bool {
+			return s.peer == peer && s.isCertain(at, at) && v.mayBeExpired(peer, s.notBefore, at)
+		})
+		if hasReturned && v.countSpread(slices.Concat(holders[:index], holders[index+1:])).groups < requiredGroupCount {
+			count++
+		}
+	}
+	return count
 }
 
 // checkNewCopies requires that no copy is written while the file is at the limit. A rejoining peer may need time to lose
@@ -184,7 +202,7 @@ func (v *verifier) checkNewCopies(f *fileHistory) {
 				counted = append(counted, other.peer)
 			}
 		}
-		v.require(RuleCopyLimit, len(counted) < limit, f.key, s.from, func() string {
+		v.require(RuleWriteLimit, len(counted) < limit, f.key, s.from, func() string {
 			return fmt.Sprintf("%s received a copy while %v had copies and were not expired; the limit is %d", s.peer, counted, limit)
 		})
 	}
