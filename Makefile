@@ -13,9 +13,9 @@ demo: build
 test:
 	$(GO) test -timeout 10m $(TEST_FLAGS) ./...
 
-# At least 10 million requests over 20 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
+# At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
 check: build
-	bin/holdfast-lab check --seeds 20 --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
+	bin/holdfast-lab check --seeds 21 --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
 
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs

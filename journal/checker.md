@@ -71,6 +71,65 @@ without end, and never listened. When coordinator-2 restarted too, the catalog s
 restarted. The audit had 370 `convergence` violations when it was interrupted, and no other rule was violated. The heal should sync the file system.
 Run again by itself, the seed had no violation in 1,258,406 requests.
 
+## Reaching those findings locally
+
+Local campaigns had found none of the three findings above. There were three reasons.
+
+- **The limit was almost never checked after a return.** A returning peer was exempt until the cluster had been free of faults for 5 s, and
+  episodes followed each other after 0 to 6 s. Every third episode now ends with 6 s without faults, and `write-limit` needs no such gap.
+- **Heartbeats of 0.7 s hid stalled links.** A gateway bypassed a link after 1.5 intervals, and a read gave up only after 3 s.
+- **A refusal was always legal.** No rule asked that a stored file can be uploaded again once the faults are over.
+
+All of these ran against the product at `f4870b4`, with 500 reads and 100 writes a second:
+
+| Attempt | Result |
+| --- | --- |
+| Link stalls at a random gateway, to all running peers, 5 s heartbeats; 2 seeds of 100 s | No violation. Two of three gateways answer from their caches. In the one stall that was examined at the third, every link was silent, and reads waited until the faults ended. |
+| The same mostly at the gateway without a cache, and to 2 to 4 of the 4 running peers; 2 seeds | 40 violations of `readability` in one seed |
+| `kill:rejoin` at target 3, spare 1; 2 seeds of 100 s | 465 files violate `copy-limit`. 42 writes in one of the seeds violate `write-limit`. |
+| The same with the second audit; 1 seed of 70 s | 301 violations of `convergence`; those printed are refused repeated uploads. |
+
+Sequences cost variety: one takes 10 to 35 s, in which independent episodes inject two to eight faults.
+
+### New findings
+
+| Seed | Observation | Cause |
+| --- | --- | --- |
+| Every seed of configuration 6 | 100 to 240 files with 5 copies at a limit of 4, without end | Repair filled every slot from the two online groups. The third group's holder returned, and could not be dropped. |
+| 31012 | 6 copies at a limit of 5, for 12 s | A late append of a pending generation reached a holder that then lost its slot. A later upload resumed that generation, and did not count the copy. |
+| 31021 | A copy removed 0.3 s after it was written | A late append arrived between the inventory of an empty holder and its drop. |
+| 31016 | 20 files with 5 copies at a limit of 4, until a leader change 7 s later | Inferred: the holders' return cancelled a repair whose last batch was written but not recorded. |
+
+### Which exemptions are needed
+
+Fourteen recorded seeds were verified again, with one exemption removed at a time.
+
+| Exemption | Violations without it | Now |
+| --- | --- | --- |
+| Stalls of the checker from 0.5 to 1 s (5 of the seeds). They were 51 of 54 stalls, and each exempted every node for over 5 s. | 0 | Removed |
+| `HEAD` from `readability`; any status at a gateway with a fault | 0 | Removed |
+| Restored copies from `copy-limit`, for ever | 0 | Until the cluster has recovered |
+| All names from `convergence`, once three peers had disk faults | 0 | Only if some file was destroyed |
+| A gateway without a lease; listed copies on rotten disks; removal of possibly dead generations | 2; 11; 180 | Kept |
+| Slow uploads, reindexed copies, a partition's other side, reads of dead generations or damaged disks | 0 | Kept: each describes a legal history, and the first three have occurred. |
+
+With a recovery time of 3 s, the ten seeds of mixed faults had no further violation. With 1 s, four of them had, so 5 s stays.
+
+## Deciding every key
+
+About 6 keys in 7,750 passed unchecked, because their search took over 10 s. While the catalog is down, dozens of requests for one key
+are concurrent, and the search visits their subsets. Dropping unanswered puts that no read observed was already in place.
+
+| Option | Result |
+| --- | --- |
+| Unique values only, which allows a polynomial check | Not built. Deletes all write the same value, and shared content is what tests reference counts. |
+| A longer timeout | Not built. Each further concurrent request doubles the time. |
+| Three exact reductions before the search | Built. The slowest of 20,543 recorded keys, with up to 438 accesses, takes 12 ms, or 14 ms with an appended stale read, which forces an exhaustive search. Their separate gains were not measured. |
+
+A value with one write collapses to at most two accesses. An access that contains an equivalent one is dropped. Equal accesses take effect in the
+order of their intervals. `TestReducedSearchAgreesWithUnreducedSearch` compares the verdicts on 100,000 seeded histories with ties, unknown outcomes
+and corrupted values. The worst case is still exponential: 100 accesses that each overlap half of the others take about 3 s.
+
 ## Where the checker was wrong
 
 - **Its proxies cut healthy links.** The first version found a connection's owner in `/proc/net/tcp`, under one lock. On a
