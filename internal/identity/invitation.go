@@ -115,7 +115,7 @@ func decodeInvitation(text string) (body, mac []byte, err error) {
 	if len(text) > maxInvitationTextBytes {
 		return nil, nil, fmt.Errorf("%w: it has %d bytes; the limit is %d", ErrMalformedInvitation, len(text), maxInvitationTextBytes)
 	}
-	text = strings.Join(strings.FieldsFunc(decodeEditorText(text), isIgnoredRune), "")
+	text = strings.Join(strings.FieldsFunc(text, isIgnoredRune), "")
 	encoded, hasPrefix := strings.CutPrefix(text, invitationPrefix)
 	if !hasPrefix {
 		if version, ok := strings.CutPrefix(text, invitationFamily); ok && len(version) > 1 && version[1] == '_' {
@@ -159,11 +159,3 @@ func parseInvitationBody(body []byte) (Invitation, error) {
 
 // isIgnoredRune matches whitespace and invisible format characters, which mail and chat programs insert.
 func isIgnoredRune(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
-
-// decodeEditorText removes a byte order mark. It also converts ASCII text from UTF-16, which Windows PowerShell writes.
-func decodeEditorText(text string) string {
-	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
-		return strings.ReplaceAll(text[2:], "\x00", "")
-	}
-	return strings.TrimPrefix(text, "\ufeff")
-}

@@ -3,7 +3,6 @@ package identity
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +22,6 @@ func TestInvitationRoundTripsThroughEditors(t *testing.T) {
 		for _, pasted := range []string{
 			text,
 			"\ufeff \t" + text[:index] + "\r\n" + text[index:] + "\u00a0\r\n",
-			"\xff\xfe" + strings.Join(strings.Split(text+"\r\n", ""), "\x00") + "\x00",
 		} {
 			for _, decode := range []func(string) (Invitation, error){ParseInvitation, authority.VerifyInvitation} {
 				actual, err := decode(pasted)
