@@ -41,3 +41,9 @@ transfer, because a gateway waits five minutes for a source before it tries the 
 
 The startup test's first disk model also charged a seek for the size of an open file, and gave 10.15 s against the bound of 10 s.
 That call reads no disk, so the model now omits it. The peer's startup itself is unchanged, and is linear in its volumes.
+
+## Choosing the peer first
+
+Audits first chose a random copy. `TestPeerThatFailsAuditsStopsCountingAndGetsNoVolumes` then failed in 1 to 2% of runs: its faulty peer held 15 to 17 of
+600 copies, and was not distrusted within five minutes. Audits now choose an online peer and then one of its copies. A peer that holds much is audited less often
+than before; scrubbing, not auditing, is what finds its bit rot.

@@ -99,3 +99,16 @@ another check has the same effect.
 | A repeated append did not raise a copy's placement, and a surplus tombstone raised a dropped pack's. | Fixed; the power-loss model found both. |
 | A holder without a slot that returns and leaves between two observations stays expired, and repair exceeds the limit (3 of 200 seeds of `TestRandomFaultsKeepPromisesAndConverge`; 0 of 200 when every visit is observed). | Open. It needs a query of the gateways for each expired holder before a write. |
 | Slot order ignores churn groups. If a file's third group is only in an unwritable slot, the file stays in two groups and its repeated upload is refused (48 of 3,000 files at the end of the wider workload). | Open. Repair never guaranteed three groups, but without a rejoining holder such an upload restores them. |
+
+### Findings of the checker's rejoin sequences
+
+| Finding | Fix | Rejected |
+| --- | --- | --- |
+| With two groups online, repair filled every slot from them. The third group's holder returned and could not be dropped: about 230 files a seed stayed at 5 copies of 4. | The last spare slot is reserved for an expired holder that adds a missing group, against writes and readmissions. | Dropping an active copy instead, which the design forbids. Reserving a slot for every expired copy, which would stop all repair in a cluster that has lost its third group for good. |
+| A pending generation reached a peer that then expired and returned. A later upload resumed it and wrote a sixth copy of 5. | A return aborts the volume's pending generations. Dead ones are counted until their removal. | Counting them on the rejoining holder: retries renew a pending generation, so the refusal would never end. |
+| An abandoned append arrived between an empty holder's inventory and its drop, which removed an intact, unrecorded copy (1 of 25 seeds). | The order lists the generations that must be absent. A refusal cancels the drop under a new placement number. | Waiting before the drop, because an append can be arbitrarily late. |
+| A return cancelled a repair whose last batch was still written. Twenty files had 5 copies of 4, one unrecorded, until the next leader's inventory. | Each attempt to reconcile a kept holder inventories the holders that lack its files. | An inventory after each cancelled transfer, which would miss abandoned uploads and later writes. |
+
+The first version of the reservation stopped repair for good: it counted the slots of expired peers, which `addHolder` did not free while one slot was unused.
+In the wider random workload, 7 of 1,500 files with `spare` 1 still ended over the limit, and 148 of 1,500 with `spare` 0. A repeated upload was refused for
+119 of 3,000, of which 113 were at or over the limit.

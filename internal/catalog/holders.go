@@ -35,7 +35,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		return reject(link.CodeNotFound, "volume %016x has no placement %d", command.VolumeId, command.Placement)
 	}
 	holder := *volume.FindPlacement(command.Placement)
-	var isAllowed, isRemoved bool
+	var isAllowed, isRemoved, isRenumbered bool
 	switch command.Change {
 	case catalogpb.ChangeHolder_CHANGE_ACTIVATE:
 		isAllowed = holder.State == HolderStaged
@@ -49,7 +49,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	case catalogpb.ChangeHolder_CHANGE_READMIT:
 		// The content of an unremoved generation may have moved to another volume since the holder expired.
 		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
-		holder.State = HolderActive
+		holder.State, isRenumbered = HolderActive, true
 	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
 		// An upload may have come to rely on an active holder since the decision. An expired one receives no
 		// writes, and is dropped only after its files were verified on other holders.
@@ -58,6 +58,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		holder.Dropping, holder.Owed = true, ""
 	case catalogpb.ChangeHolder_CHANGE_FINISH_DROP:
 		isAllowed, isRemoved = holder.Dropping, true
+	case catalogpb.ChangeHolder_CHANGE_CANCEL_DROP:
+		isAllowed = holder.Dropping && holder.Missing == volume.Live
+		holder.Dropping, isRenumbered = false, true
 	case catalogpb.ChangeHolder_CHANGE_FORGET:
 		isAllowed, isRemoved = holder.State == HolderExpired, true
 	case catalogpb.ChangeHolder_CHANGE_UNSPECIFIED:
@@ -68,12 +71,11 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	}
 	volume = t.editVolume(volume.ID)
 	*volume.FindPlacement(holder.Placement) = holder
-	isReadmitted := command.Change == catalogpb.ChangeHolder_CHANGE_READMIT
-	if isRemoved || isReadmitted {
+	if isRemoved || isRenumbered {
 		volume.Holders = slices.DeleteFunc(volume.Holders, func(other Holder) bool { return other.Placement == holder.Placement })
 	}
-	if isReadmitted {
-		// The peer refuses evicted files under the old placement number.
+	if isRenumbered {
+		// Under the old placement number, the peer refuses evicted files and obeys a delayed drop.
 		volume.LastPlacement++
 		holder.Placement = volume.LastPlacement
 		volume.Holders = append(volume.Holders, holder)

@@ -213,7 +213,7 @@ func drawCommand(t *rapid.T, shard *testShard) proto.Message {
 	case 5, 6:
 		command := &catalogpb.ChangeHolder{
 			VolumeId: volumeID, Placement: rapid.Uint32Range(1, 5).Draw(t, "placement"),
-			Change: catalogpb.ChangeHolder_Change(rapid.Int32Range(1, 7).Draw(t, "change")),
+			Change: catalogpb.ChangeHolder_Change(rapid.Int32Range(1, 8).Draw(t, "change")),
 		}
 		if volume := shard.GetVolume(volumeID); volume != nil {
 			command.ExpectedVersion = volume.Version

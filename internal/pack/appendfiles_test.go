@@ -52,7 +52,7 @@ func TestAppendFilesSharesOneSyncAndFencesEachFile(t *testing.T) {
 	f.losePower(1)
 	f.expectInventory(2, 3, 4, 5)
 	f.expectFiles(files[0], files[2], files[3], files[4])
-	f.expectCode(f.DropVolume(testVolume, f.placement), link.CodeOK)
+	f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: f.placement}), link.CodeOK)
 	f.expectCode(f.appendFiles(makeFile(6, 6, 16))[0], link.CodeFenced)
 }
 

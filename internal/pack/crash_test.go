@@ -141,7 +141,7 @@ func drawRequest(t *rapid.T, f *fixture, m *model, contents []testFile, step int
 		}
 		return request, link.CodeOK
 	case "drop":
-		request := func() error { return f.DropVolume(testVolume, placement) }
+		request := func() error { return f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: placement}) }
 		if m.placement > placement {
 			return request, link.CodeFenced
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -57,13 +58,19 @@ func (p *pack) commitRemoval(records ...record) error {
 }
 
 // DropVolume removes a volume's copies, and durably refuses placements up to the given one.
-// It fails with CodeFenced if a higher placement has written to the volume.
-func (s *Store) DropVolume(volumeID uint64, placement uint32) (err error) {
+// It fails with CodeFenced if a higher placement has written to the volume, and with CodeConflict if it has an intact
+// copy of a generation in request.ExpectedAbsent.
+func (s *Store) DropVolume(request *wire.DropVolumeRequest) (err error) {
+	volumeID, placement := request.VolumeId, request.Placement
+	expectedAbsent, err := seqset.Parse(request.ExpectedAbsent)
+	if err != nil {
+		return link.Errorf(link.CodeInvalid, "expected_absent: %v", err)
+	}
 	if err := s.beginRequest(); err != nil {
 		return err
 	}
 	defer s.endRequest(&err)
-	if err := s.getOrCreatePack(volumeID).drop(placement); err != nil {
+	if err := s.getOrCreatePack(volumeID).drop(placement, expectedAbsent); err != nil {
 		return err
 	}
 	for key, staged := range s.listStagedPacks() {
@@ -75,17 +82,21 @@ func (s *Store) DropVolume(volumeID uint64, placement uint32) (err error) {
 }
 
 // drop holds writeMu exclusively, so that a drop record is written only if no higher placement precedes it.
-func (p *pack) drop(placement uint32) error {
+func (p *pack) drop(placement uint32, expectedAbsent seqset.Set) error {
 	p.writeMu.Lock()
 	defer p.writeMu.Unlock()
 	p.mu.Lock()
 	packPlacement, isDropped := p.placement, p.isDropped(placement) && p.failure == nil
+	hasUnexpectedCopy := slices.ContainsFunc(p.entries, func(entry record) bool { return entry.kind == kindCopy && expectedAbsent.Contains(entry.generation) })
 	p.mu.Unlock()
 	if packPlacement > placement {
 		return link.Errorf(link.CodeFenced, "placement is %d; volume %016x has placement %d", placement, p.volumeID, packPlacement)
 	}
 	if isDropped {
 		return p.confirmDurable()
+	}
+	if hasUnexpectedCopy {
+		return link.Errorf(link.CodeConflict, "volume %016x has a copy of a generation in expected_absent", p.volumeID)
 	}
 	if err := p.commitRemoval(record{kind: kindDrop, generation: uint64(placement)}); err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestSurplusCopyIsNotListedAsDeleted(t *testing.T) {
@@ -74,4 +76,15 @@ func TestDelayedRewriteKeepsHigherPlacement(t *testing.T) {
 	f.storeFiles(file)
 	f.expectCode(f.removeSurplusCopy(file), link.CodeOK)
 	f.expectFiles(file)
+}
+
+func TestDropKeepsUnexpectedCopy(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 100)
+	f.storeFiles(file)
+	request := &wire.DropVolumeRequest{VolumeId: f.volumeID, Placement: f.placement, ExpectedAbsent: []byte(seqset.Of(1, 2))}
+	f.expectCode(f.DropVolume(request), link.CodeConflict)
+	f.expectFiles(file)
+	request.ExpectedAbsent = []byte(seqset.Of(2))
+	f.expectCode(f.DropVolume(request), link.CodeOK)
+	f.expectCode(f.verifyFile(file), link.CodeNotFound)
 }

@@ -154,7 +154,7 @@ func TestActivationProtectsLiveCopiesFromOlderDrops(t *testing.T) {
 	inventory, err := f.Activate(testVolume, 3)
 	f.expectTrue(err == nil && inventory.Placement == 3, "Activate returned %v, %v", inventory, err)
 	f.losePower(1)
-	f.expectCode(f.DropVolume(testVolume, 2), link.CodeFenced)
+	f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: 2}), link.CodeFenced)
 	f.expectInventory(1)
 }
 
@@ -187,7 +187,7 @@ func TestFullDiskServesRestartsAndRemoves(t *testing.T) {
 		for _, file := range files[:20] {
 			f.expectCode(f.removeFile(file), link.CodeOK)
 		}
-		f.expectCode(f.DropVolume(testVolume+1, 1), link.CodeOK)
+		f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume + 1, Placement: 1}), link.CodeOK)
 		f.runBackgroundWork()
 		freeBytes := f.disk.capacity - f.disk.computeAllocatedBytes()
 		f.expectTrue(freeBytes > 20*20_000, "%d bytes are free after the removals", freeBytes)

@@ -32,8 +32,8 @@ func (d *daemon) newMux() *link.Mux {
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
 		return nil, d.store.DiscardStaged(request.VolumeId, request.Placement)
 	})
-	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
-		return nil, d.store.DropVolume(request.VolumeId, request.Placement)
+	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
+		return nil, d.store.DropVolume(request)
 	})
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.Inventory.Handle(mux, d.handleInventory)

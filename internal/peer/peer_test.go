@@ -52,7 +52,7 @@ func TestPeerServesFilesAndRestartsWithoutInvitation(t *testing.T) {
 	if copies, err := Inspect(directory); len(copies) != 1 || !copies[0].Intact {
 		t.Fatalf("Inspect returned %v, %v", copies, err)
 	}
-	_, err = wire.DropVolume.Call(ctx, g, placement)
+	_, err = wire.DropVolume.Call(ctx, g, &wire.DropVolumeRequest{VolumeId: placement.VolumeId, Placement: placement.Placement})
 	testutil.RequireNoError(t, err)
 	if _, _, err := wire.Read.CallWithPayload(ctx, g, read, nil); link.GetCode(err) != link.CodeNotFound {
 		t.Fatalf("Read after DropVolume returned %v", err)

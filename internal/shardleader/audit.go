@@ -73,15 +73,20 @@ func (m *maintenance) startAudits(ctx context.Context) {
 		}
 		delete(m.auditQueue, key)
 	}
-	if len(m.volumeList) == 0 {
+	m.startRandomAudit(ctx)
+}
+
+// startRandomAudit chooses a peer before a copy, so that a peer with few copies is audited as often as any other.
+func (m *maintenance) startRandomAudit(ctx context.Context) {
+	peers := slices.DeleteFunc(slices.Clone(m.peerList), func(peer *peerState) bool { return !peer.IsOnline() || len(peer.volumes) == 0 })
+	if len(peers) == 0 {
 		return
 	}
-	volume := m.volumeList[m.random.IntN(len(m.volumeList))].volume
-	if volume.Live.IsEmpty() || len(volume.Holders) == 0 || m.random.Int64N(volume.LiveBytes/volume.Live.Count()+1) > auditBytes {
-		return
+	peer := peers[m.random.IntN(len(peers))]
+	volume := peer.volumes[m.random.IntN(len(peer.volumes))].volume
+	if !volume.Live.IsEmpty() && m.random.Int64N(volume.LiveBytes/volume.Live.Count()+1) <= auditBytes {
+		m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, peer.ID}, m.sampleFiles(volume.ListCopies(volume.FindPeer(peer.ID)), 1))
 	}
-	holder := &volume.Holders[m.random.IntN(len(volume.Holders))]
-	m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, holder.PeerID}, m.sampleFiles(volume.ListCopies(holder), 1))
 }
 
 func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {

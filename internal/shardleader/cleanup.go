@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
 		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
-		case state.rejoinInventory != nil && !holder.Missing.IsEmpty() && !state.rejoinInventory.isRecorded(volume, holder):
+		case state.rejoinInventory != nil && !state.rejoinInventory.listUnrecordedFiles(volume, holder).IsEmpty():
 			plan.orders = append(plan.orders, m.planInventory(state.rejoinInventory, holder))
 		}
 		switch {
@@ -150,10 +151,22 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
 }
 
+// finishDrop orders a drop. A holder that was dropped for being empty stays if a late append has reached it since.
 func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	if _, err := wire.DropVolume.Call(ctx, l.Network.Route(holder.PeerID), makePlacementRequest(volume, holder)); err != nil {
+	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement}
+	if holder.Missing == volume.Live {
+		request.ExpectedAbsent = []byte(holder.Missing.Subtract(holder.Corrupt).Subtract(holder.Unremoved))
+	}
+	_, err := wire.DropVolume.Call(ctx, l.Network.Route(holder.PeerID), request)
+	if link.GetCode(err) == link.CodeConflict && len(request.ExpectedAbsent) > 0 {
+		if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_CANCEL_DROP); err != nil {
+			return err
+		}
+		return l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID})
+	}
+	if err != nil {
 		return fmt.Errorf("drop volume %016x on peer %016x: %w", volume.ID, holder.PeerID, err)
 	}
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)

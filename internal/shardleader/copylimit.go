@@ -7,11 +7,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
-
-// newPlacement stands for a holder that has not been added yet.
-const newPlacement = 0
 
 // isRejoining reports whether a holder's copies count toward the limit although it has no slot.
 func isRejoining(holder *catalog.Holder, getClass classifier) bool {
@@ -31,35 +29,70 @@ func countRejoining(volume *catalog.Volume, getClass classifier) int {
 	return int(listRejoiningPlacements(volume, getClass).Count())
 }
 
-// listUnwritableFiles returns the live and pending files that the copy limit forbids writing to a placement with a slot.
-// Every write consults it.
+// listUnwritableFiles returns the live and pending files that the copy limit forbids writing to a peer, which has a
+// slot or would take the next one. Every write consults it.
 //
 // The slots alone enforce the limit unless a holder is rejoining. Then the copies on record do not suffice to decide,
 // because a write from an earlier request or leader may be in flight. So each earlier slot counts as a copy, whether or
 // not it has the file, beside the copies of the later slots and the rejoining holders. The count that permitted a write
 // to the last slot that was written thus includes every other write. Writes from before a return obeyed no such
-// order, so a holder also counts as a copy of every live file until it has been inventoried since.
-func (l *Leader) listUnwritableFiles(volume *catalog.Volume, placement uint32, getClass classifier) seqset.Set {
-	rejoiningPlacements := listRejoiningPlacements(volume, getClass)
-	if rejoiningPlacements.IsEmpty() {
+// order; rejoinInventory accounts for them.
+func (l *Leader) listUnwritableFiles(table *roster.Table, volume *catalog.Volume, peerID uint64) seqset.Set {
+	if volume.CountSlots() == len(volume.Holders) {
 		return ""
+	}
+	getClass := newClassifier(table)
+	rejoiningPlacements := listRejoiningPlacements(volume, getClass)
+	isAbsent := func(holder *catalog.Holder) bool {
+		return holder.State == catalog.HolderExpired && !isRejoining(holder, getClass)
 	}
 	inventory := l.findRejoinInventory(volume.ID, rejoiningPlacements)
 	others, isEarlier := coverage{live: volume.Live.Union(volume.Pending)}, true
+	others.add(l.listReservedFiles(table, volume, peerID, isAbsent))
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
-		case holder.Placement == placement:
+		case holder.PeerID == peerID:
 			isEarlier = false
-		case holder.State == catalog.HolderExpired && !rejoiningPlacements.Contains(uint64(holder.Placement)):
+		case isAbsent(holder):
 		case holder.State != catalog.HolderExpired && isEarlier:
 			others.add(others.live)
-		case !inventory.isRecorded(volume, holder):
-			others.add(volume.ListPossibleCopies(holder).Union(volume.Live))
-		default:
+		case rejoiningPlacements.IsEmpty():
 			others.add(volume.ListPossibleCopies(holder))
+		default:
+			others.add(volume.ListPossibleCopies(holder).Union(inventory.listUnrecordedFiles(volume, holder)))
 		}
 	}
 	return others.listAtLeast(l.Settings.GetCopyLimit())
+}
+
+// listReservedFiles returns the files whose last spare slot a peer must leave to one of the holders that isWaiting
+// selects: they lack churn groups even with the peer, and that holder's copy adds one. Such a copy cannot be
+// dropped, so without the slot it would keep its file over the limit.
+func (l *Leader) listReservedFiles(table *roster.Table, volume *catalog.Volume, peerID uint64, isWaiting func(*catalog.Holder) bool) (files seqset.Set) {
+	peerIndex := table.Find(peerID).Index
+	if l.Settings.Spare == 0 || peerIndex < 0 {
+		return ""
+	}
+	counted, waiting := groupCopies{table.Population.GetFactors(peerIndex).Group: volume.Live}, groupCopies{}
+	for _, holder := range volume.Holders {
+		switch peer := table.Find(holder.PeerID); {
+		case peer.ID == peerID || peer.Index < 0:
+		case isWaiting(&holder):
+			waiting.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
+		case classifyHolder(&holder, peer).includes(classCounted):
+			counted.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
+		}
+	}
+	for group, copies := range waiting {
+		files = files.Union(copies.Subtract(counted[group]))
+	}
+	return files.Subtract(counted.listSpread(volume.Live))
+}
+
+// selectWritableFiles returns the files that listUnwritableFiles does not. It locks the roster.
+func (l *Leader) selectWritableFiles(volume *catalog.Volume, peerID uint64, files seqset.Set) seqset.Set {
+	l.Roster.Read(func(table *roster.Table) { files = files.Subtract(l.listUnwritableFiles(table, volume, peerID)) })
+	return files
 }
 
 func (l *Leader) newLimitError(volumeID uint64) error {
@@ -69,11 +102,18 @@ func (l *Leader) newLimitError(volumeID uint64) error {
 // addHolder reserves a slot for a peer and returns its placement number. It fails with link.CodeFull if there is no
 // slot, or none of files could be written to it.
 func (l *Leader) addHolder(ctx context.Context, command *catalogpb.AddHolder, files seqset.Set) (uint32, error) {
-	if err := l.freeSlots(ctx, command.VolumeId, 1+countRejoining(l.Shard.GetVolume(command.VolumeId), l.getClass)); err != nil {
+	listWritableFiles := func() seqset.Set {
+		return l.selectWritableFiles(l.Shard.GetVolume(command.VolumeId), command.PeerId, files)
+	}
+	err := l.freeSlots(ctx, command.VolumeId, 1)
+	if err == nil && listWritableFiles() != files {
+		// The slots of other expired peers count as copies.
+		err = l.freeSlots(ctx, command.VolumeId, l.Settings.GetCopyLimit())
+	}
+	if err != nil {
 		return 0, err
 	}
-	unwritable := l.listUnwritableFiles(l.Shard.GetVolume(command.VolumeId), newPlacement, l.getClass)
-	if files.Subtract(unwritable).IsEmpty() {
+	if listWritableFiles().IsEmpty() {
 		return 0, l.newLimitError(command.VolumeId)
 	}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
@@ -168,10 +169,12 @@ func TestPolicyIsNotOfferedUnwritableSlot(t *testing.T) {
 		time.Sleep(2 * maintenanceInterval)
 		m := s.leader.Load().maintenance
 		s.require(m.inspectState(s.t.Context(), func() {
-			actual, expected := m.describeVolume(m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
-			if len(actual) != 1 || actual[0] != expected {
-				s.t.Errorf("UnwritableHolders is %v; expected only %d", actual, expected)
-			}
+			m.plan(func(table *roster.Table) {
+				actual, expected := m.describeVolume(table, m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
+				if len(actual) != 1 || actual[0] != expected {
+					s.t.Errorf("UnwritableHolders is %v; expected only %d", actual, expected)
+				}
+			})
 		}))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -42,8 +43,8 @@ func TestDamageFoundByScrubStopsCountingAndIsRepairedBelowFloor(t *testing.T) {
 
 func TestFalseInventoryGainsNoCopyAndNoSlot(t *testing.T) {
 	runSimulation(t, layout{12, 6, 3, 4}, func(s *simulation) {
-		const liarID = 1
-		s.setOnline(false, liarID)
+		const faultyPeerID = 1
+		s.setOnline(false, faultyPeerID)
 		time.Sleep(time.Second)
 		files := s.uploadFiles(40, volumeFileSize)
 		s.editPeers(func(peer *mockPeer) {
@@ -51,13 +52,13 @@ func TestFalseInventoryGainsNoCopyAndNoSlot(t *testing.T) {
 			for _, file := range files {
 				peer.claims[file.volumeID] = seqset.Range(0, seqset.MaxValue)
 			}
-		}, liarID)
-		s.setOnline(true, liarID)
+		}, faultyPeerID)
+		s.setOnline(true, faultyPeerID)
 		for range 600 {
 			time.Sleep(100 * time.Millisecond)
 			for _, file := range files {
-				if s.group.shard.GetVolume(file.volumeID).FindPeer(liarID) != nil {
-					s.t.Fatalf("peer %d became a holder of volume %x by listing it", liarID, file.volumeID)
+				if s.group.shard.GetVolume(file.volumeID).FindPeer(faultyPeerID) != nil {
+					s.t.Fatalf("peer %d became a holder of volume %x by listing it", faultyPeerID, file.volumeID)
 				}
 			}
 		}
@@ -87,16 +88,16 @@ func TestPeerThatFailsAuditsStopsCountingAndGetsNoVolumes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {
 				files := s.uploadFiles(200, volumeFileSize)
-				liarID := s.listDiskCopies(files[0])[0]
-				s.editPeers(func(peer *mockPeer) { peer.readCode = code }, liarID)
+				faultyPeerID := s.listDiskCopies(files[0])[0]
+				s.editPeers(func(peer *mockPeer) { peer.readCode = code }, faultyPeerID)
 				time.Sleep(5 * time.Minute)
 				s.requireReadable(3, files...)
 				if histogram := s.getStatus().FilesByReachableCopies; histogram[3] != int64(len(files)) {
 					s.t.Fatalf("files by reachable copies are %v; expected all %d to have 3", histogram, len(files))
 				}
 				for _, file := range s.uploadFiles(50, volumeFileSize) {
-					if slices.Contains(s.listDiskCopies(file), liarID) {
-						s.t.Fatalf("peer %d received the new volume %x", liarID, file.volumeID)
+					if slices.Contains(s.listDiskCopies(file), faultyPeerID) {
+						s.t.Fatalf("peer %d received the new volume %x", faultyPeerID, file.volumeID)
 					}
 				}
 			})
@@ -259,4 +260,21 @@ func (s *simulation) deleteFile(file *simulatedFile) error {
 func (s *simulation) renewUpload(file *simulatedFile) {
 	_, err := s.leader.Load().RenewUpload(s.t.Context(), &wire.GenerationRequest{VolumeId: file.volumeID, Generation: file.generation})
 	s.require(err)
+}
+
+func TestLateAppendCancelsDropOfEmptyHolder(t *testing.T) {
+	runSimulation(t, layout{12, 6, 4, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		copies := s.listDiskCopies(file)
+		s.withLock(func() {
+			s.onDrop = func(peer *mockPeer, volumeID uint64) { s.appendFile(peer.id, volumeID, 1, file.generation, false) }
+		})
+		s.loseCopies(true, copies[0])
+		time.Sleep(policyDay)
+		s.requireDiskCopies(file, copies...)
+		s.requireAccurateCatalog(file)
+		if holders := s.listHolders(file, catalog.HolderActive); !slices.Contains(holders, copies[0]) {
+			s.t.Fatalf("the active holders are %v; expected peer %d among them", holders, copies[0])
+		}
+	})
 }

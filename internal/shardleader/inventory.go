@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -42,7 +43,7 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 	state := m.peers[peer.ID]
 	if state == nil {
 		state = &peerState{}
-		m.peers[peer.ID] = state
+		m.peers[peer.ID], m.peerList = state, append(m.peerList, state)
 	}
 	previous := state.Peer
 	state.Peer = peer
@@ -185,4 +186,28 @@ func compareInventory(volume *catalog.Volume, peerID uint64, listed seqset.Set) 
 		return nil
 	}
 	return update
+}
+
+// ReportCopies records copies that gateways wrote after a commit, or failed to read.
+func (l *Leader) ReportCopies(ctx context.Context, request *wire.ReportCopiesRequest) (*wire.Empty, error) {
+	command := &catalogpb.UpdateCopies{}
+	for _, report := range request.Reports {
+		update := &catalogpb.CopyUpdate{VolumeId: report.VolumeId, PeerId: report.PeerId, Placement: report.Placement}
+		generations := []byte(seqset.Of(report.Generation))
+		switch report.Kind {
+		case wire.CopyReport_KIND_STORED:
+			update.Stored = generations
+		case wire.CopyReport_KIND_MISSING:
+			update.Lost = generations
+		case wire.CopyReport_KIND_CORRUPT:
+			update.Corrupt = generations
+		case wire.CopyReport_KIND_UNSPECIFIED:
+			return nil, link.Errorf(link.CodeInvalid, "the report for peer %016x has no kind", report.PeerId)
+		}
+		if report.Kind != wire.CopyReport_KIND_STORED {
+			l.maintenance.suspects.Put(holderKey{report.VolumeId, report.PeerId}, report.Kind)
+		}
+		command.Updates = append(command.Updates, update)
+	}
+	return &wire.Empty{}, l.updateCopies(ctx, command)
 }

@@ -81,9 +81,10 @@ type maintenance struct {
 	onlineCount int
 
 	volumes map[uint64]*volumeState
-	// volumeList holds the same volumes, for random choice.
+	// volumeList holds the same volumes in a stable order, and peerList the same peers.
 	volumeList []*volumeState
 	peers      map[uint64]*peerState
+	peerList   []*peerState
 	// dirty holds the volumes to assess, and working those whose work is not nil.
 	dirty, working map[*volumeState]struct{}
 	// unscanned is the rest of the current pass over working, and repairCandidates what the pass has found so far.

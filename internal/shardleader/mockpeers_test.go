@@ -247,11 +247,14 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		peer.getPack(request.VolumeId).staged = ""
 		return &wire.Empty{}, nil
 	})
-	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
+	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
 		if n.onDrop != nil {
 			n.onDrop(peer, request.VolumeId)
 		}
 		pack := peer.getPack(request.VolumeId)
+		if !pack.files.Intersect(seqset.Set(request.ExpectedAbsent)).IsEmpty() {
+			return nil, link.Errorf(link.CodeConflict, "peer %d has an unexpected copy", peer.id)
+		}
 		pack.files, pack.staged, pack.droppedPlacement = "", "", request.Placement
 		return &wire.Empty{}, nil
 	})

@@ -49,7 +49,10 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		}
 		var droppable seqset.Set
 		var isWholeHolder bool
-		l.Roster.Read(func(table *roster.Table) { droppable, isWholeHolder = l.listDroppable(table, volume, holder) })
+		l.Roster.Read(func(table *roster.Table) {
+			droppable, isWholeHolder = l.listDroppable(table, volume, holder)
+			hasSlot = hasSlot && !l.isSlotReserved(table, volume, holder)
+		})
 		switch unverified := droppable.Subtract(*verified); {
 		case hasSlot && !holder.Unremoved.IsEmpty():
 			err = l.removeFiles(ctx, volume, holder)
@@ -64,13 +67,19 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 		case !droppable.IsEmpty():
 			err = l.updateHolder(ctx, &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: holder.PeerID, Placement: placement, Evicted: []byte(droppable)})
 		default:
-			return fmt.Errorf("placement %d of volume %016x is kept: %w", placement, volumeID, errHolderNeeded)
+			return errors.Join(fmt.Errorf("placement %d of volume %016x is kept: %w", placement, volumeID, errHolderNeeded), l.findLateCopies(ctx, volume, holder))
 		}
 		if err != nil && link.GetCode(err) != link.CodeConflict {
 			return err
 		}
 	}
 	return fmt.Errorf("volume %016x kept changing while placement %d rejoined", volumeID, placement)
+}
+
+// isSlotReserved reports whether a rejoining holder must leave a volume's only free slot to another expired holder.
+func (l *Leader) isSlotReserved(table *roster.Table, volume *catalog.Volume, holder *catalog.Holder) bool {
+	reserved := l.listReservedFiles(table, volume, holder.PeerID, func(other *catalog.Holder) bool { return other.State == catalog.HolderExpired })
+	return volume.CountSlots() == l.Settings.GetCopyLimit()-1 && !reserved.Intersect(volume.ListCopies(holder)).IsEmpty()
 }
 
 // listDroppable returns the copies that a holder without a slot may lose once they are verified elsewhere: all of them

@@ -40,12 +40,12 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 		s.requireReadable(3, files...)
 
 		// One holder loses the last file and refuses writes, so that file needs the returning copy for its third group.
-		needy := files[2]
+		dependent := files[2]
 		s.editPeers(func(peer *mockPeer) {
-			pack := peer.getPack(needy.volumeID)
-			pack.files, pack.removed = pack.files.Subtract(seqset.Of(needy.generation)), seqset.Of(needy.generation)
+			pack := peer.getPack(dependent.volumeID)
+			pack.files, pack.removed = pack.files.Subtract(seqset.Of(dependent.generation)), seqset.Of(dependent.generation)
 			peer.inventoryVersion++
-		}, s.listReadableCopies(needy)[0])
+		}, s.listReadableCopies(dependent)[0])
 		time.Sleep(policyHour)
 
 		// An order without an answer may still arrive, so its copies must not count meanwhile.
@@ -53,21 +53,21 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 		s.setOnline(true, returning)
 		time.Sleep(policyHour)
 		for _, file := range files {
-			if hasFile := s.leader.Load().Shard.GetVolume(file.volumeID).FindPeer(returning).HasFile(file.generation); hasFile != (file == needy) {
-				s.t.Fatalf("peer %d's copy of generation %d counts: %v; expected only generation %d to count", returning, file.generation, hasFile, needy.generation)
+			if hasFile := s.leader.Load().Shard.GetVolume(file.volumeID).FindPeer(returning).HasFile(file.generation); hasFile != (file == dependent) {
+				s.t.Fatalf("peer %d's copy of generation %d counts: %v; expected only generation %d to count", returning, file.generation, hasFile, dependent.generation)
 			}
 		}
 		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
 		time.Sleep(2 * policyHour)
 		for _, file := range files {
-			if copies := s.listDiskCopies(file); len(copies) != 3 || slices.Contains(copies, returning) != (file == needy) {
-				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep only generation %d", file.generation, copies, returning, needy.generation)
+			if copies := s.listDiskCopies(file); len(copies) != 3 || slices.Contains(copies, returning) != (file == dependent) {
+				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep only generation %d", file.generation, copies, returning, dependent.generation)
 			}
 		}
 		s.requireAccurateCatalog(files...)
 
 		// The file is at the limit with the returning copy, so uploading it again must not write to the holder that lacks it.
-		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: needy.id, SealedSize: smallFileSize})
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: dependent.id, SealedSize: smallFileSize})
 		s.require(err)
 		if len(answer.Targets) != 3 || slices.ContainsFunc(answer.Targets, func(target *wire.UploadTarget) bool {
 			return !target.HasCopy || target.PeerId == returning && !target.VerifyOnly
@@ -127,5 +127,74 @@ func TestOnlyReachableCopyStaysOverTheLimit(t *testing.T) {
 		if copies := s.listDiskCopies(file); slices.Contains(copies, returning) || s.getStatus().OverLimitFiles != 0 {
 			s.t.Fatalf("copies are on %v and status is %v; expected peer %d to be dropped", copies, s.getStatus(), returning)
 		}
+	})
+}
+
+func TestLastSlotIsKeptForExpiredThirdGroup(t *testing.T) {
+	runSimulation(t, layout{24, 3, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		s.setOnline(false, s.listGroup(2)...)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, file)
+
+		// One reachable copy lets repair use the last slot. The departed holders then expire, and return first.
+		departed := s.listReadableCopies(file)[1:]
+		s.setOnline(false, departed...)
+		time.Sleep(2 * policyDay)
+		if copies := s.listDiskCopies(file); len(copies) != 4 {
+			s.t.Fatalf("copies are on %v; expected 4, including the expired one", copies)
+		}
+		time.Sleep(3 * policyDay)
+		s.requireReadable(3, file)
+		s.setOnline(true, departed...)
+		time.Sleep(policyHour)
+		s.setOnline(true, s.listGroup(2)...)
+		time.Sleep(policyHour)
+		if copies := s.listDiskCopies(file); len(copies) != 4 || s.countGroups(copies) != 3 {
+			s.t.Fatalf("copies are on %v; expected 4 in three groups", copies)
+		}
+	})
+}
+
+func TestResumedUploadCountsPendingCopyOfRejoiningHolder(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		pending, err := s.storeFile(nil, smallFileSize, 1)
+		s.require(err)
+		returning := s.listDiskCopies(pending)[0]
+		s.setOnline(false, returning)
+		for range 4 * 24 {
+			time.Sleep(policyHour)
+			_, err = s.storeFile(pending.id, smallFileSize, 0)
+		}
+		s.require(err)
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, returning)
+		s.setOnline(true, returning)
+		for _, delay := range []time.Duration{time.Millisecond, policyHour} {
+			time.Sleep(delay)
+			if resumed, err := s.storeFile(pending.id, smallFileSize, 3); err == nil {
+				s.t.Fatalf("the upload wrote to placements %v; expected a refusal, because peer %d has a copy", resumed.placements, returning)
+			}
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
+		var resumed *simulatedFile
+		for range 24 {
+			time.Sleep(policyHour)
+			resumed, err = s.storeFile(pending.id, smallFileSize, 3)
+		}
+		s.require(err)
+		s.require(s.commitFile(resumed))
+		s.requireDiskCopies(pending)
+	})
+}
+
+func TestLateWriteEndsInDropOfRejoiningCopy(t *testing.T) {
+	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
+		// The write was permitted before the return, and nobody reports it.
+		s.withLock(func() {
+			pack := s.peers[file.lacking[0]-1].getPack(file.volumeID)
+			pack.files = pack.files.Union(seqset.Of(file.generation))
+		})
+		time.Sleep(3 * policyHour)
+		s.requireDiskCopies(file.simulatedFile, file.lacking[0], file.complete[0], file.complete[1])
 	})
 }

@@ -183,7 +183,7 @@ func (m *maintenance) planCopy(state *volumeState, holders []remainingHolder, ex
 	for _, holder := range holders {
 		indexes = append(indexes, holder.peer.Index)
 		files := expected.listUseful(holder.group).Intersect(readable).Intersect(holder.Missing).Subtract(holder.Owed)
-		files = files.Subtract(m.listUnwritableFiles(volume, holder.Placement, m.getAssessedClass))
+		files = m.selectWritableFiles(volume, holder.PeerID, files)
 		if holder.peer.IsOnline() && holder.peer.Accepting && files.Count() > job.files.Count() {
 			job.files, job.destination = files, *holder.Holder
 		}

@@ -101,7 +101,7 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 				state.work.belowFloorSince = table.Now
 			}
 			if table.Now >= state.work.waitUntil {
-				volumes = append(volumes, m.describeVolume(state))
+				volumes = append(volumes, m.describeVolume(table, state))
 			}
 		}
 		for _, transfer := range m.planner.PlanRepairs(volumes) {
@@ -117,15 +117,15 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 }
 
 // listReceivableFiles returns the files that a holder lacks and that a repair may write to it now.
-func (m *maintenance) listReceivableFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
+func (m *maintenance) listReceivableFiles(table *roster.Table, state *volumeState, holder *catalog.Holder) seqset.Set {
 	if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[holder.PeerID]) {
 		return ""
 	}
-	return holder.Missing.Subtract(m.listUnwritableFiles(state.volume, holder.Placement, m.getAssessedClass))
+	return holder.Missing.Subtract(m.listUnwritableFiles(table, state.volume, holder.PeerID))
 }
 
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.
-func (m *maintenance) listRepairableFiles(state *volumeState) (files seqset.Set) {
+func (m *maintenance) listRepairableFiles(table *roster.Table, state *volumeState) (files seqset.Set) {
 	countedHolderCount := 0
 	for index := range state.volume.Holders {
 		holder := &state.volume.Holders[index]
@@ -134,7 +134,7 @@ func (m *maintenance) listRepairableFiles(state *volumeState) (files seqset.Set)
 			countedHolderCount++
 		}
 		if class.includes(classReachable) && m.peers[holder.PeerID].Accepting && !holder.Missing.IsEmpty() {
-			files = files.Union(m.listReceivableFiles(state, holder))
+			files = files.Union(m.listReceivableFiles(table, state, holder))
 		}
 	}
 	if countedHolderCount < m.Settings.GetCopyLimit() {
@@ -145,8 +145,8 @@ func (m *maintenance) listRepairableFiles(state *volumeState) (files seqset.Set)
 
 // describeVolume presents a volume to the policy as its least-replicated file. Files without a destination come last,
 // so that they do not keep the others from being repaired.
-func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
-	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
+func (m *maintenance) describeVolume(table *roster.Table, state *volumeState) policy.Volume {
+	volume, files := state.volume, cmp.Or(m.listRepairableFiles(table, state), state.work.belowFloor)
 	result := policy.Volume{
 		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
 		Bytes: estimateBytes(volume, state.work.belowFloor),
@@ -165,7 +165,7 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 			continue
 		}
 		result.PartialHolders = append(result.PartialHolders, peer.Index)
-		if !m.listReceivableFiles(state, &holder).Contains(weakest) {
+		if !m.listReceivableFiles(table, state, &holder).Contains(weakest) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
@@ -235,7 +235,7 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	defer cancel()
 	volume := l.Shard.GetVolume(job.volumeID)
 	// A holder may have rejoined during the transfer, and a peer activates all staged files or none.
-	if !job.copied.Intersect(l.listUnwritableFiles(volume, job.destination.Placement, l.getClass)).IsEmpty() {
+	if l.selectWritableFiles(volume, job.destination.PeerID, job.copied) != job.copied {
 		return l.newLimitError(volume.ID)
 	}
 	if err := l.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {

@@ -20,7 +20,7 @@ var (
 	Remove        = link.Method[RemoveRequest, Empty]{ID: 23, Name: "Remove"}
 	Activate      = link.Method[PlacementRequest, VolumeInventory]{ID: 24, Name: "Activate"}
 	DiscardStaged = link.Method[PlacementRequest, Empty]{ID: 25, Name: "DiscardStaged"}
-	DropVolume    = link.Method[PlacementRequest, Empty]{ID: 26, Name: "DropVolume"}
+	DropVolume    = link.Method[DropVolumeRequest, Empty]{ID: 26, Name: "DropVolume"}
 	Inventory     = link.Method[InventoryRequest, InventoryResponse]{ID: 27, Name: "Inventory"}
 	ListFiles     = link.Method[ListFilesRequest, ListFilesResponse]{ID: 28, Name: "ListFiles"}
 	Locate        = link.Method[LocateRequest, LocateResponse]{ID: 29, Name: "Locate"}

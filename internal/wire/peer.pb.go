@@ -900,7 +900,7 @@ func (x *RemoveRequest) GetPlacement() uint32 {
 	return 0
 }
 
-// PlacementRequest names one placement of a volume on a peer: to activate, to discard while staged, or to drop.
+// PlacementRequest names one placement of a volume on a peer: to activate, or to discard while staged.
 type PlacementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -953,6 +953,68 @@ func (x *PlacementRequest) GetPlacement() uint32 {
 	return 0
 }
 
+// DropVolumeRequest removes a volume's copies, and refuses placements up to the given one.
+type DropVolumeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId  uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	// A seqset.Set. If the peer has an intact copy of one of these generations, the drop fails with CodeConflict.
+	ExpectedAbsent []byte `protobuf:"bytes,3,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DropVolumeRequest) Reset() {
+	*x = DropVolumeRequest{}
+	mi := &file_wire_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropVolumeRequest) ProtoMessage() {}
+
+func (x *DropVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropVolumeRequest.ProtoReflect.Descriptor instead.
+func (*DropVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DropVolumeRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *DropVolumeRequest) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
+}
+
+func (x *DropVolumeRequest) GetExpectedAbsent() []byte {
+	if x != nil {
+		return x.ExpectedAbsent
+	}
+	return nil
+}
+
 // InventoryRequest lists the peer's volumes of one shard that have at least one intact copy.
 type InventoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1025,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1037,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1050,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryRequest) GetShard() uint32 {
@@ -1007,7 +1069,7 @@ type InventoryResponse struct {
 
 func (x *InventoryResponse) Reset() {
 	*x = InventoryResponse{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1081,7 @@ func (x *InventoryResponse) String() string {
 func (*InventoryResponse) ProtoMessage() {}
 
 func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1094,7 @@ func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryResponse.ProtoReflect.Descriptor instead.
 func (*InventoryResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InventoryResponse) GetVolumes() []*VolumeInventory {
@@ -1054,7 +1116,7 @@ type VolumeInventory struct {
 
 func (x *VolumeInventory) Reset() {
 	*x = VolumeInventory{}
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1128,7 @@ func (x *VolumeInventory) String() string {
 func (*VolumeInventory) ProtoMessage() {}
 
 func (x *VolumeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1141,7 @@ func (x *VolumeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeInventory.ProtoReflect.Descriptor instead.
 func (*VolumeInventory) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VolumeInventory) GetVolumeId() uint64 {
@@ -1114,7 +1176,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1188,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1201,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListFilesRequest) GetVolumeId() uint64 {
@@ -1167,7 +1229,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1241,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1254,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListFilesResponse) GetFiles() []*FileEntry {
@@ -1226,7 +1288,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_wire_peer_proto_msgTypes[20]
+	mi := &file_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1300,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[20]
+	mi := &file_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1313,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateRequest) GetFileIds() [][]byte {
@@ -1270,7 +1332,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_wire_peer_proto_msgTypes[21]
+	mi := &file_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1344,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[21]
+	mi := &file_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1357,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateResponse) GetFiles() []*LocatedFile {
@@ -1315,7 +1377,7 @@ type LocatedFile struct {
 
 func (x *LocatedFile) Reset() {
 	*x = LocatedFile{}
-	mi := &file_wire_peer_proto_msgTypes[22]
+	mi := &file_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *LocatedFile) String() string {
 func (*LocatedFile) ProtoMessage() {}
 
 func (x *LocatedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[22]
+	mi := &file_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *LocatedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedFile.ProtoReflect.Descriptor instead.
 func (*LocatedFile) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocatedFile) GetVolumeId() uint64 {
@@ -1372,7 +1434,7 @@ type PollReleasesRequest struct {
 
 func (x *PollReleasesRequest) Reset() {
 	*x = PollReleasesRequest{}
-	mi := &file_wire_peer_proto_msgTypes[23]
+	mi := &file_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1446,7 @@ func (x *PollReleasesRequest) String() string {
 func (*PollReleasesRequest) ProtoMessage() {}
 
 func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[23]
+	mi := &file_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1459,7 @@ func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesRequest.ProtoReflect.Descriptor instead.
 func (*PollReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PollReleasesRequest) GetShard() uint32 {
@@ -1439,7 +1501,7 @@ type PollReleasesResponse struct {
 
 func (x *PollReleasesResponse) Reset() {
 	*x = PollReleasesResponse{}
-	mi := &file_wire_peer_proto_msgTypes[24]
+	mi := &file_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1513,7 @@ func (x *PollReleasesResponse) String() string {
 func (*PollReleasesResponse) ProtoMessage() {}
 
 func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[24]
+	mi := &file_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1526,7 @@ func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesResponse.ProtoReflect.Descriptor instead.
 func (*PollReleasesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PollReleasesResponse) GetAllVolumes() bool {
@@ -1558,7 +1620,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tplacement\x18\x04 \x01(\rR\tplacement\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
-	"\tplacement\x18\x02 \x01(\rR\tplacement\"(\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\"w\n" +
+	"\x11DropVolumeRequest\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\x12'\n" +
+	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"M\n" +
 	"\x11InventoryResponse\x128\n" +
@@ -1606,7 +1672,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_peer_proto_goTypes = []any{
 	(*Empty)(nil),                // 0: holdfast.wire.Empty
 	(*PeerSpec)(nil),             // 1: holdfast.wire.PeerSpec
@@ -1623,26 +1689,27 @@ var file_wire_peer_proto_goTypes = []any{
 	(*AppendResponse)(nil),       // 12: holdfast.wire.AppendResponse
 	(*RemoveRequest)(nil),        // 13: holdfast.wire.RemoveRequest
 	(*PlacementRequest)(nil),     // 14: holdfast.wire.PlacementRequest
-	(*InventoryRequest)(nil),     // 15: holdfast.wire.InventoryRequest
-	(*InventoryResponse)(nil),    // 16: holdfast.wire.InventoryResponse
-	(*VolumeInventory)(nil),      // 17: holdfast.wire.VolumeInventory
-	(*ListFilesRequest)(nil),     // 18: holdfast.wire.ListFilesRequest
-	(*ListFilesResponse)(nil),    // 19: holdfast.wire.ListFilesResponse
-	(*LocateRequest)(nil),        // 20: holdfast.wire.LocateRequest
-	(*LocateResponse)(nil),       // 21: holdfast.wire.LocateResponse
-	(*LocatedFile)(nil),          // 22: holdfast.wire.LocatedFile
-	(*PollReleasesRequest)(nil),  // 23: holdfast.wire.PollReleasesRequest
-	(*PollReleasesResponse)(nil), // 24: holdfast.wire.PollReleasesResponse
+	(*DropVolumeRequest)(nil),    // 15: holdfast.wire.DropVolumeRequest
+	(*InventoryRequest)(nil),     // 16: holdfast.wire.InventoryRequest
+	(*InventoryResponse)(nil),    // 17: holdfast.wire.InventoryResponse
+	(*VolumeInventory)(nil),      // 18: holdfast.wire.VolumeInventory
+	(*ListFilesRequest)(nil),     // 19: holdfast.wire.ListFilesRequest
+	(*ListFilesResponse)(nil),    // 20: holdfast.wire.ListFilesResponse
+	(*LocateRequest)(nil),        // 21: holdfast.wire.LocateRequest
+	(*LocateResponse)(nil),       // 22: holdfast.wire.LocateResponse
+	(*LocatedFile)(nil),          // 23: holdfast.wire.LocatedFile
+	(*PollReleasesRequest)(nil),  // 24: holdfast.wire.PollReleasesRequest
+	(*PollReleasesResponse)(nil), // 25: holdfast.wire.PollReleasesResponse
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.HelloRequest.spec:type_name -> holdfast.wire.PeerSpec
 	6,  // 1: holdfast.wire.HelloRequest.health:type_name -> holdfast.wire.PeerHealth
 	8,  // 2: holdfast.wire.AppendRequest.file:type_name -> holdfast.wire.FileEntry
 	8,  // 3: holdfast.wire.RemoveRequest.files:type_name -> holdfast.wire.FileEntry
-	17, // 4: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
+	18, // 4: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
 	8,  // 5: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
 	8,  // 6: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	22, // 7: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	23, // 7: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
 	8,  // 8: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
@@ -1663,7 +1730,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

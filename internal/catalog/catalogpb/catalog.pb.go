@@ -88,6 +88,7 @@ const (
 	ChangeHolder_CHANGE_FINISH_DROP ChangeHolder_Change = 5
 	ChangeHolder_CHANGE_FENCE       ChangeHolder_Change = 6
 	ChangeHolder_CHANGE_FORGET      ChangeHolder_Change = 7
+	ChangeHolder_CHANGE_CANCEL_DROP ChangeHolder_Change = 8
 )
 
 // Enum value maps for ChangeHolder_Change.
@@ -101,6 +102,7 @@ var (
 		5: "CHANGE_FINISH_DROP",
 		6: "CHANGE_FENCE",
 		7: "CHANGE_FORGET",
+		8: "CHANGE_CANCEL_DROP",
 	}
 	ChangeHolder_Change_value = map[string]int32{
 		"CHANGE_UNSPECIFIED": 0,
@@ -111,6 +113,7 @@ var (
 		"CHANGE_FINISH_DROP": 5,
 		"CHANGE_FENCE":       6,
 		"CHANGE_FORGET":      7,
+		"CHANGE_CANCEL_DROP": 8,
 	}
 )
 
@@ -1756,12 +1759,12 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
-	"\x06staged\x18\x03 \x01(\bR\x06staged\"\xe6\x02\n" +
+	"\x06staged\x18\x03 \x01(\bR\x06staged\"\xfe\x02\n" +
 	"\fChangeHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12=\n" +
 	"\x06change\x18\x03 \x01(\x0e2%.holdfast.catalog.ChangeHolder.ChangeR\x06change\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xb0\x01\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xc8\x01\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_ACTIVATE\x10\x01\x12\x11\n" +
@@ -1770,7 +1773,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11CHANGE_BEGIN_DROP\x10\x04\x12\x16\n" +
 	"\x12CHANGE_FINISH_DROP\x10\x05\x12\x10\n" +
 	"\fCHANGE_FENCE\x10\x06\x12\x11\n" +
-	"\rCHANGE_FORGET\x10\a\"\x94\x01\n" +
+	"\rCHANGE_FORGET\x10\a\x12\x16\n" +
+	"\x12CHANGE_CANCEL_DROP\x10\b\"\x94\x01\n" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +

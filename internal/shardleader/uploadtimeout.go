@@ -1,0 +1,77 @@
+package shardleader
+
+import (
+	"context"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// uploadTimeout is the time without a renewal after which a pending generation is aborted.
+const uploadTimeout = 6 * wire.UploadRenewInterval
+
+type uploadKey struct{ volumeID, generation uint64 }
+
+// RenewUpload postpones the abort of a pending generation.
+func (l *Leader) RenewUpload(_ context.Context, request *wire.GenerationRequest) (*wire.Empty, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.uploads[uploadKey{request.VolumeId, request.Generation}] = time.Now()
+	return &wire.Empty{}, nil
+}
+
+// trackUploads starts the timeout of pending generations that no request of this term has named.
+func (l *Leader) trackUploads(volumeID uint64, generations seqset.Set) {
+	for generation := range generations.All() {
+		if key := (uploadKey{volumeID, generation}); l.uploads[key].IsZero() {
+			l.uploads[key] = time.Now()
+		}
+	}
+}
+
+// closeIdleVolume closes a volume, and reports false if an upload to it is still in progress.
+func (l *Leader) closeIdleVolume(volume *catalog.Volume) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeVolume(volume.ID)
+	for key := range l.uploads {
+		if key.volumeID == volume.ID && (volume.Live.Contains(key.generation) || key.generation > volume.LastGeneration) {
+			return false
+		}
+	}
+	return true
+}
+
+// abortStaleUploads aborts the pending generations that were not renewed in time.
+func (l *Leader) abortStaleUploads(ctx context.Context) error {
+	var stale []uploadKey
+	l.mutex.Lock()
+	for key, renewal := range l.uploads {
+		if time.Since(renewal) < uploadTimeout {
+			continue
+		}
+		if volume := l.Shard.GetVolume(key.volumeID); volume != nil && volume.Pending.Contains(key.generation) {
+			stale = append(stale, key)
+			l.closeVolume(key.volumeID)
+		} else {
+			delete(l.uploads, key)
+		}
+	}
+	l.mutex.Unlock()
+	for _, key := range stale {
+		if err := l.abortUpload(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abortUpload has no effect unless the generation is pending.
+func (l *Leader) abortUpload(ctx context.Context, key uploadKey) error {
+	command := &catalogpb.AbortUpload{VolumeId: key.volumeID, Generation: key.generation}
+	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: command}})
+	return err
+}
