@@ -175,6 +175,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
 	flags.DurationVar(&config.PeerSendDelay, "peer-send-delay", 0, "for tests: delay of everything that the gateway sends to peers")
 	cobra.CheckErr(flags.MarkHidden("peer-send-delay"))
+	flags.Float64Var(&config.SizeScale, "size-scale", 1, "for tests: factor by which files are smaller than those whose read deadlines apply")
+	cobra.CheckErr(flags.MarkHidden("size-scale"))
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	return command
 }

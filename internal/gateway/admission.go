@@ -57,7 +57,7 @@ func newAdmissionControl() (admissionControl, error) {
 func (g *Gateway) admitResponse(ctx context.Context, shared *response) error {
 	// A long response is charged for the segments that it fetches at once. Its own window paces the others.
 	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/bytesPerCost)
-	kind, maxWait := "read", min(computeReadDeadline(shared.key.length)-min(g.scheduler.getTailLatency(), maxFetchAllowance), maxRequestDeadline)
+	kind, maxWait := "read", min(g.computeReadDeadline(shared.key.length)-min(g.scheduler.getTailLatency(), maxFetchAllowance), maxRequestDeadline)
 	if shared.key.origin == originGateway {
 		kind, maxWait = "segment", maxSegmentWait
 	}

@@ -44,7 +44,7 @@ func TestOverloadServesHitsAndRefusesMissesAtTheirDeadline(t *testing.T) {
 		for _, size := range []int{1000, 1500_000} {
 			startedAt = time.Now()
 			expectRead(t, g, c.addFile(uint64(size), size, 1), ErrOverloaded)
-			if slack := computeReadDeadline(int64(size)) - time.Since(startedAt); slack < 0 || slack > initialTailLatency {
+			if slack := g.computeReadDeadline(int64(size)) - time.Since(startedAt); slack < 0 || slack > initialTailLatency {
 				t.Errorf("a read of %d bytes was refused %v before its deadline; expected at most one fetch time", size, slack)
 			}
 		}

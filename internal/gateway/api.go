@@ -82,6 +82,10 @@ type Config struct {
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
+	// SizeScale, from 0 to 1, gives each read the deadline of one with its length divided by SizeScale; 0 selects 1.
+	// Set it only in measurements with scaled files and uplinks, whose reads would otherwise all be due after about 1 s
+	// and miss more often; see journal/scale.md.
+	SizeScale float64
 }
 
 // DefaultMaxFileBytes is the default of Config.MaxFileBytes.

@@ -11,11 +11,13 @@ const (
 	readDeadlinePerByte = 2 * time.Microsecond
 	// maxRequestDeadline lets the stripes of a very large read advance on a saturated uplink, well within fetchTimeout.
 	maxRequestDeadline = 30 * time.Second
+	// maxReadDeadline prevents an overflow when Config.SizeScale is small.
+	maxReadDeadline = 365 * 24 * time.Hour
 )
 
 // computeReadDeadline returns the time within which a read of length bytes should finish.
-func computeReadDeadline(length int64) time.Duration {
-	return readDeadlineBase + time.Duration(length)*readDeadlinePerByte
+func (g *Gateway) computeReadDeadline(length int64) time.Duration {
+	return time.Duration(min(float64(readDeadlineBase)+float64(length)/g.sizeScale*float64(readDeadlinePerByte), float64(maxReadDeadline)))
 }
 
 // encodeDeadline returns the value of a request's deadline_ms, which is 0 only for the zero deadline.
@@ -37,11 +39,11 @@ func inheritDeadline(ctx context.Context, deadlineMilliseconds int32) context.Co
 }
 
 // getResponseDeadline returns the deadline of a response whose first reader, with ctx, arrives now.
-func getResponseDeadline(ctx context.Context, key *responseKey) time.Time {
+func (g *Gateway) getResponseDeadline(ctx context.Context, key *responseKey) time.Time {
 	if key.origin == originGateway {
 		if deadline, ok := ctx.Value(inheritedDeadlineKey{}).(time.Time); ok {
 			return deadline
 		}
 	}
-	return time.Now().Add(computeReadDeadline(key.length))
+	return time.Now().Add(g.computeReadDeadline(key.length))
 }

@@ -45,6 +45,7 @@ type Gateway struct {
 	logger       *slog.Logger
 	metrics      *metrics
 	maxFileBytes int64
+	sizeScale    float64
 
 	getCacheOwner func(key uint64) link.Caller
 
@@ -78,6 +79,9 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and SpoolBytes %d; expected no negative value",
 			config.CacheBytes, config.MaxFileBytes, config.SpoolBytes)
 	}
+	if !(config.SizeScale >= 0 && config.SizeScale <= 1) {
+		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
+	}
 	g := &Gateway{
 		key:               config.Key,
 		peers:             config.Peers,
@@ -85,6 +89,7 @@ func New(config Config) (*Gateway, error) {
 		getCacheOwner:     config.GetCacheOwner,
 		logger:            cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		sizeScale:         cmp.Or(config.SizeScale, 1),
 		responses:         responseTable{entries: map[responseKey]*response{}},
 		responseMemory:    budget{limit: responseMemoryBytes},
 		uploadMemory:      budget{limit: uploadMemoryBytes},

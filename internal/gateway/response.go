@@ -61,7 +61,7 @@ type response struct {
 func (g *Gateway) awaitResponse(ctx context.Context, file *location, key responseKey) (*response, error) {
 	shared, buildContext, done := g.responses.joinEntry(file, key)
 	if buildContext != nil {
-		shared.deadline = getResponseDeadline(ctx, &shared.key)
+		shared.deadline = g.getResponseDeadline(ctx, &shared.key)
 	}
 	isCancelled := false
 	switch {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -111,6 +112,29 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 			t.Errorf("deadline_ms of a late read's last request is %d; expected a negative value", actual)
 		}
 	})
+}
+
+func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
+	for sizeScale, expected := range map[float64]int32{0: 1011, 1: 1011, 0.001: 11_001, 1e-30: 30_001} {
+		t.Run(fmt.Sprint(sizeScale), func(t *testing.T) {
+			runSimulation(t, 1, Config{SizeScale: sizeScale}, func(t *testing.T, c *mockCluster, g *Gateway) {
+				expectRead(t, g, c.addFile(1, 5000, 1), nil)
+				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-5 || actual > expected {
+					t.Errorf("deadline_ms is %d with SizeScale %v; expected about %d", actual, sizeScale, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestNewRefusesInvalidSizeScale(t *testing.T) {
+	cluster := newMockCluster(0)
+	for _, sizeScale := range []float64{-1, 366, math.NaN()} {
+		if g, err := New(Config{Peers: cluster, Cluster: cluster, SpoolDirectory: t.TempDir(), SizeScale: sizeScale}); err == nil {
+			g.Close()
+			t.Errorf("New accepted SizeScale %v", sizeScale)
+		}
+	}
 }
 
 func TestUploadsNameALatePeerUntilItAnswers(t *testing.T) {

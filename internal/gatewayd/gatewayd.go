@@ -70,7 +70,9 @@ type Config struct {
 	PublicRead     bool
 	// PeerSendDelay is hub.Config.PeerSendDelay.
 	PeerSendDelay time.Duration
-	Logger        *slog.Logger
+	// SizeScale is gateway.Config.SizeScale.
+	SizeScale float64
+	Logger    *slog.Logger
 }
 
 // daemon holds the components of a running gateway.
@@ -163,7 +165,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
 	config := gateway.Config{
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
-		CacheBytes: d.config.CacheBytes, MaxFileBytes: d.config.MaxFileBytes, Metrics: metrics, Logger: d.config.Logger,
+		CacheBytes: d.config.CacheBytes, MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
 	}
 	if d.config.PartitionCache && d.config.CacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
