@@ -31,3 +31,22 @@ CPU for 120,000 scheduled reads, or 54 µs each, and the mock gateway took 7.7 s
 
 The last row changed two things at once, on a noisy machine, so it does not show what each gains. Misses at saturation come from
 the in-flight bound, and are reported as `overflow`.
+
+## One HTTP client for `load` and `throughput`
+
+Both generators have an HTTP/1.1 client. Commit a301f5a moved that of `load` to `httpconn`, and made `throughput` use it too.
+The first half stays. The second was reverted, because it changed what `throughput` measures.
+
+All runs had the servers on one core and the clients on two, of a busy 32-core virtual machine.
+
+| Experiment | Result |
+| --- | --- |
+| `load`, 49,766 reads of 16 KiB in 5 s, four alternating pairs | CPU time 2.93 to 3.19 s before, and 2.90 to 3.17 s after |
+| `throughput`, 19 measurements, three alternating pairs | Rate after over before (geometric mean of the medians' ratios): Holdfast 0.94, uncached 0.97, SeaweedFS 1.08, MinIO 1.21 |
+| `throughput`, S3 reads, 12 alternating pairs | Holdfast 0.93 and 0.97, MinIO 1.07 and 1.12; one version's runs differed by up to 2.4 times |
+| Both versions at once, each with its own cluster on the same core; cached 16 KiB S3 reads, eight pairs | Gateway CPU time per read, after over before: 1.05 to 1.18, median 1.07. Rate: 0.44 to 1.00 |
+| The same, with the old client on both sides | CPU time: 0.94 to 1.05, median 1.01. Rate: 0.41 to 1.11 |
+
+The first guess was that a saturated server's figures do not depend on the client. The second was that the lower rates of the
+simultaneous runs came from the client, but the control has them too. Only the CPU time separates the two clients. The likely cause,
+not confirmed, is that a cheaper client sleeps more often, and the server's writes pay for waking it.

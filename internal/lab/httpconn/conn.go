@@ -1,4 +1,4 @@
-// Package httpconn is the HTTP/1.1 client connection of the lab's load generators.
+// Package httpconn is the HTTP/1.1 client connection of the open-loop load generator.
 //
 // An exchange runs on its caller's goroutine, without the two extra goroutines per connection and the unreported retries
 // of http.Transport. The caller serializes requests. A Conn is not safe for concurrent use.

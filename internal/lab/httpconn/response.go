@@ -12,7 +12,7 @@ import (
 // maxSmallBodyBytes bounds every response body that is not file content.
 const maxSmallBodyBytes = 1 << 20
 
-// Response is the part of an HTTP response that the load generators use.
+// Response is the part of an HTTP response that the load generator uses.
 type Response struct {
 	StatusCode              int
 	IsCacheHit, ShouldClose bool

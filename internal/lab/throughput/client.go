@@ -1,6 +1,7 @@
 package throughput
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -8,13 +9,13 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/lab/httpconn"
 )
 
 const (
 	requestTimeout  = 30 * time.Second
 	readBufferBytes = 128 << 10
+	// maxReplyBytes bounds every response body that is not file content.
+	maxReplyBytes = 1 << 20
 )
 
 var errWrongBody = errors.New("response body differs from the uploaded content")
@@ -38,13 +39,19 @@ func serializeRequest(source *http.Request, bodySize int) request {
 }
 
 // client has one HTTP/1.1 connection per address and sends one request at a time, on its caller's goroutine.
+// It does not use httpconn, with which the gateway's CPU time per read measures 7% higher; see journal/load-generator.md.
 type client struct {
-	connections map[string]*httpconn.Conn
+	connections map[string]*connection
 	buffer      []byte
 }
 
+type connection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
 func newClient() *client {
-	return &client{connections: map[string]*httpconn.Conn{}, buffer: make([]byte, readBufferBytes)}
+	return &client{connections: map[string]*connection{}, buffer: make([]byte, readBufferBytes)}
 }
 
 func (c *client) closeConnections() {
@@ -54,15 +61,15 @@ func (c *client) closeConnections() {
 	}
 }
 
-// sendRequest passes a 2xx response to consume, which must read its whole body.
-func (c *client) sendRequest(r request, body []byte, consume func(*httpconn.Response) error) (err error) {
+// sendRequest passes the body of a 2xx response to consume, which must read all of it.
+func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) error) (err error) {
 	conn := c.connections[r.address]
 	if conn == nil {
 		socket, err := net.DialTimeout("tcp", r.address, requestTimeout)
 		if err != nil {
 			return err
 		}
-		conn = httpconn.New(socket)
+		conn = &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 32<<10)}
 		c.connections[r.address] = conn
 	}
 	isReusable := false
@@ -75,31 +82,26 @@ func (c *client) sendRequest(r request, body []byte, consume func(*httpconn.Resp
 	if err := conn.SetDeadline(time.Now().Add(requestTimeout)); err != nil {
 		return err
 	}
-	if len(body) == 0 {
-		err = conn.SendRequest(r.header)
-	} else {
-		_, err = (&net.Buffers{r.header, body}).WriteTo(conn.Conn)
-	}
-	if err != nil {
+	if _, err := (&net.Buffers{r.header, body}).WriteTo(conn.Conn); err != nil {
 		return err
 	}
-	response, err := conn.ReadResponse()
+	response, err := http.ReadResponse(conn.reader, nil) //nolint:bodyclose // The connection owns the body.
 	if err != nil {
 		return err
 	}
 	if response.StatusCode/100 != 2 {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // The status is the error.
-		return fmt.Errorf("%s answered status %d: %s", r.address, response.StatusCode, text)
+		return fmt.Errorf("%s answered %s: %s", r.address, response.Status, text)
 	}
-	err = consume(response)
-	isReusable = err == nil && !response.ShouldClose
+	err = consume(response.Body)
+	isReusable = err == nil && !response.Close
 	return err
 }
 
 // fetchReply returns the body of a response that is not file content.
 func (c *client) fetchReply(r request, body []byte) (reply []byte, err error) {
-	err = c.sendRequest(r, body, func(response *httpconn.Response) error {
-		reply, err = response.ReadSmallBody()
+	err = c.sendRequest(r, body, func(source io.Reader) error {
+		reply, err = io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(source), maxReplyBytes))
 		return err
 	})
 	return reply, err
@@ -107,9 +109,9 @@ func (c *client) fetchReply(r request, body []byte) (reply []byte, err error) {
 
 // checkRead returns errWrongBody unless the response to r is exactly expected.
 func (c *client) checkRead(r request, expected []byte) error {
-	return c.sendRequest(r, nil, func(response *httpconn.Response) error {
+	return c.sendRequest(r, nil, func(source io.Reader) error {
 		for {
-			length, err := response.Body.Read(c.buffer)
+			length, err := source.Read(c.buffer)
 			if !bytes.HasPrefix(expected, c.buffer[:length]) {
 				return errWrongBody
 			}
