@@ -21,6 +21,7 @@ func TestPackageBoundaries(t *testing.T) {
 		// The checker's rules must not share the implementation's logic, and the simulator starts no process.
 		"internal/lab/check":    {"internal/catalog", "internal/gateway", "internal/names", "internal/policy", "internal/shardleader"},
 		"internal/lab/simulate": {"internal/localcluster", "internal/lab/load", "internal/lab/replay"},
+		"internal/lab/load":     {"internal/localcluster", "internal/link", "internal/wire"},
 		"internal/catalog":      {"internal/consensus", "internal/policy"},
 		"internal/consensus":    {"internal/catalog", "internal/wire"},
 	} {

@@ -29,7 +29,7 @@ func (s *simulation) sampleReads() {
 	if !(totalRate > 0) {
 		return
 	}
-	s.markSparedPeers()
+	s.markReportedStablePeers()
 	seed := s.random.Uint64()
 	s.runShards(func(h *shard) { h.drawReadSample(shardSampleCount, seed) })
 	sampleRate := totalRate / float64(shardSampleCount*len(s.shards))
@@ -52,8 +52,8 @@ func (s *simulation) sampleReads() {
 	}
 }
 
-// markSparedPeers marks the peers that a coordinator would report as stable, from their history so far.
-func (s *simulation) markSparedPeers() {
+// markReportedStablePeers marks the peers that a coordinator would report as stable, from their history so far.
+func (s *simulation) markReportedStablePeers() {
 	var availabilities []float64
 	for index := range policy.PeerIndex(len(s.peers)) {
 		if s.peers[index].nextSession > 0 && s.population.Classify(index) != policy.StateExpired {
@@ -62,7 +62,7 @@ func (s *simulation) markSparedPeers() {
 	}
 	threshold := policy.FindStableThreshold(availabilities)
 	for index := range policy.PeerIndex(len(s.peers)) {
-		s.peers[index].isSpared = s.population.GetAvailability(index) > threshold
+		s.peers[index].isReportedStable = s.population.GetAvailability(index) > threshold
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 		// Beyond saturation the idle rate stays positive and keeps falling, so the least overloaded holder wins.
 		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
 		cost := readLatencySeconds + stripeBytes/idleRate
-		if p.isSpared {
+		if p.isReportedStable {
 			queueSeconds := stripeBytes/idleRate - stripeBytes/p.uplink
 			cost = wire.StableReadCost * (cost + (wire.StableQueueCost-1)*queueSeconds)
 		}

@@ -37,9 +37,9 @@ type peer struct {
 	outgoingCount int32
 	isOnline      bool
 	isSeenOnline  bool
-	// isStable is decided in hindsight, and isSpared by what a coordinator knows.
-	isStable, isSpared bool
-	exceededQuota      bool
+	// isStable is decided in hindsight, and isReportedStable by what a coordinator knows.
+	isStable, isReportedStable bool
+	exceededQuota              bool
 }
 
 // change is a transition of a peer, either a true one or one that the policy has observed.
