@@ -95,10 +95,14 @@ Sequences cost variety: one takes 10 to 35 s, in which independent episodes inje
 
 | Seed | Observation | Cause |
 | --- | --- | --- |
-| Every seed of configuration 6 | 100 to 240 files with 5 copies at a limit of 4, without end | Repair filled every slot from the two online groups. The third group's holder returned, and could not be dropped. |
+| Every seed of configuration 6 | 100 to 770 files with 5 copies at a limit of 4, without end | Repair filled every slot from the two online groups. The third group's holder returned, and could not be dropped. |
 | 31012 | 6 copies at a limit of 5, for 12 s | A late append of a pending generation reached a holder that then lost its slot. A later upload resumed that generation, and did not count the copy. |
 | 31021 | A copy removed 0.3 s after it was written | A late append arrived between the inventory of an empty holder and its drop. |
 | 31016 | 20 files with 5 copies at a limit of 4, until a leader change 7 s later | Inferred: the holders' return cancelled a repair whose last batch was written but not recorded. |
+
+Commit `e6a0184` addresses all four. It keeps one slot for a returning group, and seed 31821 then still had 365 files at 5 copies of 4. Those printed had three
+copies in the only group that had been online, and two on returned peers. The design forbids dropping either, and keeping two slots would have left the
+file below `floor`. That shape is now exempt and counted; this exemption was added after a failure. Histories from before the fix still violate `rejoin-limit`.
 
 ### Which exemptions are needed
 

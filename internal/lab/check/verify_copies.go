@@ -144,12 +144,12 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 			}
 		}
 		maxCounted, maxPresent = max(maxCounted, len(counted)), max(maxPresent, presentCount)
-		rule := RuleCopyLimit
-		if len(counted) > limit && len(counted)-v.countUndroppableCopies(f, counted, at) <= limit {
-			rule = RuleRejoinLimit
-		}
+		rule := v.selectLimitRule(f, counted, at)
 		if !isReported[rule] {
-			isReported[rule] = len(counted) > limit
+			if isReported[rule] = len(counted) > limit; rule == "" {
+				v.report.Paths["files over the limit whose returning copies may not be dropped"]++
+				continue
+			}
 			v.require(rule, len(counted) <= limit, f.key, at, func() string {
 				return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
 			})
@@ -161,6 +161,22 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 	if maxPresent > limit {
 		v.report.Paths["files whose expired holder's slot was reused"]++
 	}
+}
+
+// selectLimitRule returns the rule that limits the holders, or "" if the design requires their excess. A returning copy
+// may be dropped only if the others span three groups. A spare slot must be kept for one such copy that completes them.
+func (v *verifier) selectLimitRule(f *fileHistory, holders []string, at Time) string {
+	excessCount := len(holders) - v.settings.Target - v.settings.Spare
+	if excessCount <= 0 {
+		return RuleCopyLimit
+	}
+	switch undroppableCount := v.countUndroppableCopies(f, holders, at); {
+	case excessCount > undroppableCount:
+		return RuleCopyLimit
+	case excessCount == undroppableCount && v.settings.Spare > 0 && v.countSpread(holders).groups >= requiredGroupCount:
+		return RuleRejoinLimit
+	}
+	return ""
 }
 
 // countUndroppableCopies counts the holders that may have expired with the file, and without which the other holders
@@ -333,6 +349,11 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	}
 	for _, o := range slices.Backward(f.operations) {
 		if o.IsAudit && o.Method == MethodPut && len(f.puts) > 1 {
+			missingGroupCount := requiredGroupCount - v.countSpread(holders).groups
+			if !isSuccess(o.Status) && missingGroupCount > 0 && len(holders)+missingGroupCount > v.settings.Target+v.settings.Spare {
+				v.report.Paths["repeated uploads refused because three groups would exceed the limit"]++
+				break
+			}
 			v.require(RuleConvergence, isSuccess(o.Status), f.key, o.Start, func() string {
 				return fmt.Sprintf("%v have copies, and the repeated %s", holders, v.describeOperation(o))
 			})

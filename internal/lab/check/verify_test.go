@@ -81,6 +81,13 @@ func TestRules(t *testing.T) {
 		s.setCopies(45, 999, "p4")
 		s.setCopies(10, dropTime, "p0")
 	}
+	fillWithOneGroup := func(s *script, peers ...string) {
+		replaceExpiredHolder(s, 999)
+		for _, peer := range peers {
+			s.Peers[peer] = s.Peers["p2"]
+		}
+		s.addFault(faultKill, 48, 52, "p2")
+	}
 	// p0 is back from 60 s, but may be rejoining until 85 s. The file has a fifth copy for a while.
 	copyAfterReturn := func(s *script, at float64) {
 		s.addFault(faultKill, 20, 60, "p0")
@@ -174,27 +181,29 @@ func TestRules(t *testing.T) {
 			replaceExpiredHolder(s, 999)
 			s.Peers["p3"], s.Peers["p4"] = s.Peers["p1"], s.Peers["p2"]
 		}},
-		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
-		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
-		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
-		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
-		"DepartedCopiesCount":  {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
-		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
-		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
-		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
-		"CopyBesideMinority":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
-		"CopyWithoutGateway":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
-		"CopyOfSlowUpload":     {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
-		"CopyAfterSlowUpload":  {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
-		"RottenCopyReturns":    {"", regainRottenCopy},
-		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
-		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
-		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
-		"ChangeIsNotFound":     {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
-		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
-		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
-		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
-		"Crash":                {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+		"TwoReturningGroupsStayOverLimit":   {"", func(s *script) { fillWithOneGroup(s, "p3", "p4") }},
+		"NoSlotIsKeptForTwoReturningGroups": {RuleRejoinLimit, func(s *script) { fillWithOneGroup(s, "p3", "p4", "p5"); s.setCopies(50, 999, "p5") }},
+		"CopyDisappears":                    {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
+		"ExpiredCopyIsDropped":              {"", func(s *script) { replaceExpiredHolder(s, 62) }},
+		"ExpiredCopyStays":                  {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"DropBreaksSpread":                  {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
+		"DepartedCopiesCount":               {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"CopyAtFloor":                       {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
+		"CopyAfterOutage":                   {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"CopyBesideQuorum":                  {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
+		"CopyBesideMinority":                {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
+		"CopyWithoutGateway":                {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
+		"CopyOfSlowUpload":                  {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
+		"CopyAfterSlowUpload":               {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
+		"RottenCopyReturns":                 {"", regainRottenCopy},
+		"CopyToEmptiedDisk":                 {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
+		"KeyIsListed":                       {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":                    {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":                  {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
+		"PhantomCopy":                       {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":                  {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":                  {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                             {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()
