@@ -46,7 +46,7 @@ because large reads and `DeleteFile` legitimately take seconds. Constant probes 
 | Leader and the next member both paused, until the third member is asked | 488 to 505 ms |
 | Blocked `DeleteFile`, from the election to its result | 4 to 9 ms (the poll interval grows to 100 ms) |
 
-A call to a peer is cancelled and sent through the other gateway. A call to a leader stays open while the other members
+A call to a peer was cancelled and sent through the other gateway; [a monitor per route](stalled-routes.md) has since replaced that. A call to a leader stays open while the other members
 are polled: cancelling on a false stall would execute `DeleteFile` twice and report `found` as false. `GetLeader` adds 7
 or 8 allocations and 700 bytes to a call; its time is below the noise of `BenchmarkGetLeader` (121 to 138 µs, against 135
 to 139 µs for the pool alone).
