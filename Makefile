@@ -15,7 +15,7 @@ test:
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
 check: build
-	bin/holdfast-lab check --seeds 21 --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
+	bin/holdfast-lab check --seeds 21 --duration 150s --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
 
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs

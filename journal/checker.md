@@ -73,7 +73,7 @@ Run again by itself, the seed had no violation in 1,258,406 requests.
 
 ## Reaching those findings locally
 
-Local campaigns had found none of the three findings above. There were three reasons.
+The fixes are in [copy limit](copy-limit.md) and [stalled routes](stalled-routes.md). Local campaigns had found none of the three findings. There were three reasons.
 
 - **The limit was almost never checked after a return.** A returning peer was exempt until the cluster had been free of faults for 5 s, and
   episodes followed each other after 0 to 6 s. Every third episode now ends with 6 s without faults, and `write-limit` needs no such gap.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
@@ -188,13 +189,13 @@ func (t *testbed) takeSnapshot(name string) (snapshot string, err error) {
 // startClone runs a second peer with the same identity. Its disk is discarded afterwards.
 func (t *testbed) startClone(name, snapshot string) (heal, error) {
 	command := t.nodes[name].Command
-	clone := exec.Command(command[0], append(slices.Clone(command[1:]), "--data-directory="+snapshot)...)
-	clone.SysProcAttr = newCloneAttributes()
-	return func() error {
-		_ = clone.Process.Kill() // One of the two processes may have exited.
-		_ = clone.Wait()
-		return nil
-	}, clone.Start()
+	// One of the two processes may exit.
+	clone, err := childprocess.Start(exec.Command(command[0], append(slices.Clone(command[1:]), "--data-directory="+snapshot)...),
+		snapshot+".log", func(*os.ProcessState) {})
+	if err != nil {
+		return nil, err
+	}
+	return clone.Kill, nil
 }
 
 // injectBitRot flips bits in a running node's files. A server's damaged disk is replaced when the fault ends.

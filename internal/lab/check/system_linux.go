@@ -154,6 +154,3 @@ func findSocketInode(local, remote *net.TCPAddr) uint32 {
 	}
 	return binary.NativeEndian.Uint32(message[inodeOffset:])
 }
-
-// newCloneAttributes makes a clone die with this process.
-func newCloneAttributes() *unix.SysProcAttr { return &unix.SysProcAttr{Pdeathsig: unix.SIGKILL} }

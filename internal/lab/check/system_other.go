@@ -5,7 +5,6 @@ package check
 import (
 	"errors"
 	"net"
-	"syscall"
 )
 
 // loopDisk exists only on Linux, as does every local run.
@@ -23,5 +22,3 @@ func (loopDisk) removeFiller() error { return errors.ErrUnsupported }
 func failWrites(int) (func(), error) { return nil, errors.ErrUnsupported }
 
 func findSocketInode(_, _ *net.TCPAddr) uint32 { return 0 }
-
-func newCloneAttributes() *syscall.SysProcAttr { return nil }
