@@ -9,6 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // isRejoining reports whether a holder's copies count toward the limit although it has no slot.
@@ -48,7 +49,10 @@ func (l *Leader) listUnwritableFiles(table *roster.Table, volume *catalog.Volume
 	}
 	inventory := l.findRejoinInventory(volume.ID, rejoiningPlacements)
 	others, isEarlier := coverage{live: volume.Live.Union(volume.Pending)}, true
-	others.add(l.listReservedFiles(table, volume, peerID, isAbsent))
+	reserved := l.countReservedSlots(table, volume, peerID, isAbsent)
+	for level := range reserved.getMaximum() {
+		others.add(reserved.listAtLeast(level + 1))
+	}
 	for index := range volume.Holders {
 		switch holder := &volume.Holders[index]; {
 		case holder.PeerID == peerID:
@@ -65,13 +69,13 @@ func (l *Leader) listUnwritableFiles(table *roster.Table, volume *catalog.Volume
 	return others.listAtLeast(l.Settings.GetCopyLimit())
 }
 
-// listReservedFiles returns the files whose last spare slot a peer must leave to one of the holders that isWaiting
-// selects: they lack churn groups even with the peer, and that holder's copy adds one. Such a copy cannot be
-// dropped, so without the slot it would keep its file over the limit.
-func (l *Leader) listReservedFiles(table *roster.Table, volume *catalog.Volume, peerID uint64, isWaiting func(*catalog.Holder) bool) (files seqset.Set) {
-	peerIndex := table.Find(peerID).Index
-	if l.Settings.Spare == 0 || peerIndex < 0 {
-		return ""
+// countReservedSlots counts, for each file, the spare slots that a peer must leave to the holders that isWaiting selects:
+// one for each churn group that the file lacks even with the peer, and that such a holder's copy would add. That copy
+// cannot be dropped, so without a slot it would keep its file over the limit.
+func (l *Leader) countReservedSlots(table *roster.Table, volume *catalog.Volume, peerID uint64, isWaiting func(*catalog.Holder) bool) coverage {
+	reserved, peerIndex := coverage{live: volume.Live}, table.Find(peerID).Index
+	if peerIndex < 0 {
+		return reserved
 	}
 	counted, waiting := groupCopies{table.Population.GetFactors(peerIndex).Group: volume.Live}, groupCopies{}
 	for _, holder := range volume.Holders {
@@ -84,9 +88,13 @@ func (l *Leader) listReservedFiles(table *roster.Table, volume *catalog.Volume, 
 		}
 	}
 	for group, copies := range waiting {
-		files = files.Union(copies.Subtract(counted[group]))
+		waiting[group] = copies.Subtract(counted[group])
 	}
-	return files.Subtract(counted.listSpread(volume.Live))
+	present, addable := counted.countGroups(volume.Live), waiting.countGroups(volume.Live)
+	for level := range min(int(l.Settings.Spare), addable.getMaximum(), wire.AcknowledgementGroups-1) {
+		reserved.add(addable.listAtLeast(level + 1).Intersect(present.listBelow(wire.AcknowledgementGroups - level)))
+	}
+	return reserved
 }
 
 // selectWritableFiles returns the files that listUnwritableFiles does not. It locks the roster.

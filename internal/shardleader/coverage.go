@@ -76,11 +76,16 @@ type groupCopies map[int32]seqset.Set
 
 func (g groupCopies) add(group int32, files seqset.Set) { g[group] = g[group].Union(files) }
 
-// listSpread returns the files of live that have copies in at least wire.AcknowledgementGroups churn groups.
-func (g groupCopies) listSpread(live seqset.Set) seqset.Set {
+// countGroups counts the churn groups of each file of live.
+func (g groupCopies) countGroups(live seqset.Set) coverage {
 	groups := coverage{live: live}
 	for _, files := range g {
 		groups.add(files)
 	}
-	return groups.listAtLeast(wire.AcknowledgementGroups)
+	return groups
+}
+
+// listSpread returns the files of live that have copies in at least wire.AcknowledgementGroups churn groups.
+func (g groupCopies) listSpread(live seqset.Set) seqset.Set {
+	return g.countGroups(live).listAtLeast(wire.AcknowledgementGroups)
 }

@@ -76,10 +76,10 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 	return fmt.Errorf("volume %016x kept changing while placement %d rejoined", volumeID, placement)
 }
 
-// isSlotReserved reports whether a rejoining holder must leave a volume's only free slot to another expired holder.
+// isSlotReserved reports whether a rejoining holder must leave a volume's free slots to other expired holders.
 func (l *Leader) isSlotReserved(table *roster.Table, volume *catalog.Volume, holder *catalog.Holder) bool {
-	reserved := l.listReservedFiles(table, volume, holder.PeerID, func(other *catalog.Holder) bool { return other.State == catalog.HolderExpired })
-	return volume.CountSlots() == l.Settings.GetCopyLimit()-1 && !reserved.Intersect(volume.ListCopies(holder)).IsEmpty()
+	reserved := l.countReservedSlots(table, volume, holder.PeerID, func(other *catalog.Holder) bool { return other.State == catalog.HolderExpired })
+	return !reserved.listAtLeast(l.Settings.GetCopyLimit() - volume.CountSlots()).Intersect(volume.ListCopies(holder)).IsEmpty()
 }
 
 // listDroppable returns the copies that a holder without a slot may lose once they are verified elsewhere: all of them

@@ -198,3 +198,24 @@ func TestLateWriteEndsInDropOfRejoiningCopy(t *testing.T) {
 		s.requireDiskCopies(file.simulatedFile, file.lacking[0], file.complete[0], file.complete[1])
 	})
 }
+
+func TestTwoSlotsAreKeptForTwoExpiredGroups(t *testing.T) {
+	runSimulation(t, layout{24, 3, 3, 2}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		absent := slices.Concat(s.listGroup(1), s.listGroup(2))
+		s.setOnline(false, absent...)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, file)
+		departed := s.listReadableCopies(file)[1:]
+		s.setOnline(false, departed...)
+		time.Sleep(5 * policyDay)
+		s.requireReadable(3, file)
+		s.setOnline(true, departed...)
+		time.Sleep(policyHour)
+		s.setOnline(true, absent...)
+		time.Sleep(policyHour)
+		if copies := s.listDiskCopies(file); len(copies) != 5 || s.countGroups(copies) != 3 {
+			s.t.Fatalf("copies are on %v; expected 5 in three groups", copies)
+		}
+	})
+}
