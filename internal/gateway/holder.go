@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/readcost"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 // seconds, and 0 for a peer that is not spared.
 func (e *estimate) computeCost(jitter, maxStablePenalty float64) float64 {
 	cost := baseCostSeconds + e.duration.Seconds()
-	cost += min(wire.StableReadCost*(cost+(wire.StableQueueCost-1)*e.queueSeconds)-cost, maxStablePenalty)
+	cost += min(readcost.ComputeStableCost(cost, e.queueSeconds)-cost, maxStablePenalty)
 	cost *= 1 + costJitter*jitter
 	if !e.peer.presence.isLocal.Load() {
 		cost += forwardedCostSeconds

@@ -21,10 +21,6 @@ const (
 	UploadRenewInterval = 5 * time.Second
 	// AcknowledgementGroups is the number of churn groups in which a file is synced before it is acknowledged.
 	AcknowledgementGroups = 3
-	// StableReadCost is the factor on the expected time of a fetch from a stable peer, in which the wait in its queue counts
-	// StableQueueCost times. These peers hold more than their share of the copies. Factors, unlike a fixed penalty, still
-	// act when queues are long, and still let them take load from saturated peers; see journal/uplink-scheduling.md.
-	StableReadCost, StableQueueCost = 2, 3
 	// RootGroup is the ID of the Raft group that stores the directory and uptime history.
 	RootGroup = 0
 )

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/readcost"
 )
 
 const (
@@ -91,7 +91,7 @@ func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
 		cost := readLatencySeconds + stripeBytes/idleRate
 		if p.isReportedStable {
 			queueSeconds := stripeBytes/idleRate - stripeBytes/p.uplink
-			cost = wire.StableReadCost * (cost + (wire.StableQueueCost-1)*queueSeconds)
+			cost = readcost.ComputeStableCost(cost, queueSeconds)
 		}
 		cost *= 1 + readCostJitter*s.random.Float64()
 		if cost < bestCost {
