@@ -102,7 +102,7 @@ Sequences cost variety: one takes 10 to 35 s, in which independent episodes inje
 
 Commit `e6a0184` addresses all four. It keeps one slot for a returning group, and seed 31821 then still had 365 files at 5 copies of 4. Those printed had three
 copies in the only group that had been online, and two on returned peers. The design forbids dropping either, and keeping two slots would have left the
-file below `floor`. That shape is now exempt and counted; this exemption was added after a failure. Histories from before the fix still violate `rejoin-limit`.
+file below `floor`. With `spare` 2 the leader keeps both slots. With `spare` 1 that shape is exempt and counted; this exemption was added after a failure. Histories from before the fix still violate `rejoin-limit`.
 
 ### Which exemptions are needed
 

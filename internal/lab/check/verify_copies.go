@@ -164,7 +164,7 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 }
 
 // selectLimitRule returns the rule that limits the holders, or "" if the design requires their excess. A returning copy
-// may be dropped only if the others span three groups. A spare slot must be kept for one such copy that completes them.
+// may be dropped only if the others span three groups. Every spare slot must be kept for the copies that complete them.
 func (v *verifier) selectLimitRule(f *fileHistory, holders []string, at Time) string {
 	excessCount := len(holders) - v.settings.Target - v.settings.Spare
 	if excessCount <= 0 {
@@ -173,7 +173,7 @@ func (v *verifier) selectLimitRule(f *fileHistory, holders []string, at Time) st
 	switch undroppableCount := v.countUndroppableCopies(f, holders, at); {
 	case excessCount > undroppableCount:
 		return RuleCopyLimit
-	case excessCount == undroppableCount && v.settings.Spare > 0 && v.countSpread(holders).groups >= requiredGroupCount:
+	case excessCount > undroppableCount-v.settings.Spare && v.countSpread(holders).groups >= requiredGroupCount:
 		return RuleRejoinLimit
 	}
 	return ""
