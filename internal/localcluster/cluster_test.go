@@ -79,6 +79,15 @@ func TestStartWritesManifestAndStopEndsPausedNodes(t *testing.T) {
 	}
 }
 
+func TestOnlyGatewaysReceiveTheSizeScale(t *testing.T) {
+	cluster := startCluster(t, Options{Directory: t.TempDir(), Peers: GeneratePeers(3), SizeScale: 0.00273})
+	for _, node := range cluster.Manifest().Nodes {
+		if slices.Contains(node.Command, "--size-scale=0.00273") != (node.Role == RoleGateway) {
+			t.Errorf("node %s has command %v; expected --size-scale=0.00273 on gateways only", node.Name, node.Command)
+		}
+	}
+}
+
 func TestCommandRestartsWipedNode(t *testing.T) {
 	cluster := startCluster(t, Options{Directory: t.TempDir(), Peers: GeneratePeers(3)})
 	node := cluster.Manifest().Nodes[0]

@@ -48,6 +48,9 @@ func (c *Cluster) defineNodes() error {
 		if c.options.PeerDelay > 0 {
 			flags = append(flags, "--peer-send-delay="+c.options.PeerDelay.String())
 		}
+		if c.options.SizeScale != 0 && c.options.SizeScale != 1 {
+			flags = append(flags, fmt.Sprintf("--size-scale=%v", c.options.SizeScale))
+		}
 		if c.options.PublicRead {
 			flags = append(flags, "--public-read")
 		}

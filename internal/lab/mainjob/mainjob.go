@@ -52,6 +52,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 			removeTemporaryDirectory(&options, ctx.Err() == nil && (err != nil || report.ViolationCount > 0))
 		}()
 	}
+	options.Replay.SizeScale = options.Load.SizeScale
 	running, err := replay.Start(ctx, source, options.Replay)
 	if err != nil {
 		return nil, err

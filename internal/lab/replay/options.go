@@ -43,6 +43,8 @@ type Options struct {
 	CoordinatorCount int     `json:"coordinators"`
 	// PeerDelay is added to each round trip between a gateway and a peer.
 	PeerDelay time.Duration `json:"peer_delay_ns,omitempty"`
+	// SizeScale is gateway.Config.SizeScale. The load's options report it.
+	SizeScale float64 `json:"-"`
 	// GatewayCacheBytes is the size of each gateway's cache; 0 disables it.
 	GatewayCacheBytes int64          `json:"gateway_cache_bytes"`
 	PublicRead        bool           `json:"-"`
