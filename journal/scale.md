@@ -72,7 +72,7 @@ Partitioned caches cut the fetches for each read from 0.53 to 0.34, and the wors
 ## Repeating the day at full demand
 
 After the read, lookup and upload paths were rewritten, the day was run once more, on `a3c9e24` and new machines of the same sizes.
-**It missed the target that the earlier build had met**, and was not rerun. The earlier runs and their prediction predate the deadline order,
+**It missed the target that the earlier build had met**; the [next section](#the-gateways-had-the-wrong-deadlines) has the cause. The earlier runs and their prediction predate the deadline order,
 admission control and the current rule for stable peers.
 
 | | Earlier, unpartitioned caches | Earlier, partitioned | Earlier prediction | `a3c9e24`, partitioned |
@@ -105,6 +105,74 @@ The misses were spread over all hours and all eight generators. The two worst ho
 and the hour with the fewest peers had 20 misses, so a shortage of total uplink does not explain them. Two untested guesses: the rule that moves fetches off stable
 peers loads slower ones, and the deadline order turns a few very late reads into more slightly late ones. Alternating the two builds on one set of machines would
 separate code from setup.
+
+## The gateways had the wrong deadlines
+
+The generators gave each scaled file the deadline of the file that it stands for. The gateways derived theirs from the scaled size, so a file of 3 KB, due after 3.2 s,
+and one of 60 KB, due after 45 s, were both requested for about 1 s. Uplinks therefore sent in arrival order, and a small file waited behind large ones. The earlier
+build took turns among size classes, which would explain its fewer misses; that build was not run again. We had [noted the artefact](uplink-scheduling.md#the-scaled-runs), and had not
+connected it with this result.
+
+### Evidence
+
+The day's ratios were reproduced on single 6-vCPU virtual machines: 1,000 or 1,500 peer processes, 16 gateways with partitioned caches, generated traces, and the hours
+from 18:00. With 0.39 fetches for each read, these runs are somewhat harsher. Temporary code logged the holders, estimates and requests of each late fetch.
+Two runs, which also drew the hedging variants below at random, had 191 misses and 188 late fetches:
+
+| Of the 188 late fetches | Count |
+| --- | --- |
+| The file had less than 16 KiB | 188 |
+| The first holder was expected to need under half of the deadline | 187 |
+| The gateway took that holder's queue for empty | 166 |
+| Two or more holders were asked | 188 |
+| An online holder was never asked | 187 |
+| A holder that was asked failed or fell silent | 14 |
+
+Each gateway sees a sixteenth of a holder's requests, and learns of a queue only from the answer. In one case, a holder with 17 KB/s that was taken for idle had 91 KB queued.
+
+| 1,500 peers, 8 hours, 199,000 reads; seeds 1 and 2 | Misses | Stable 5%: fetches |
+| --- | --- | --- |
+| Unchanged | 1, 28 | 14.5, 14.1% |
+| No penalty for stable peers | 1, 22 | 19.6, 17.5% |
+| **The gateways' deadlines scaled too** | 0, 0 | 13.7, 15.9% |
+
+So the guess about stable peers was wrong, and departures, lookups and admission explain little. With `gateway --size-scale`, the day with 30,000 peers on `c8353c5` had
+17 misses instead of 833, and 3 in the worst hour instead of 85. That is one run of each, on different machines, and the later build also has the change for
+[stalled routes](stalled-routes.md); only the table above isolates the flag. The flag also raises the limit on the stable peers' penalty, and on the wait for admission,
+to those of full-size files. The remaining 17 misses were not examined; a mean of 0.7 unreachable files per million would explain about three.
+
+### Changes to the product that were not kept
+
+**Smaller late responses first.** A late response was postponed by 10 s plus up to 30 s in proportion to its size, instead of by 40 s. Whole stripes kept 40 s.
+Commit `a4816a0` has the patch.
+
+| Misses | Unchanged | By size |
+| --- | --- | --- |
+| Scaled files and unscaled gateway deadlines: 1,000 peers, 200,000 reads, three seeds | 194, 242, 85 | 29, 11, 16 |
+| The same with 250,000 reads, two seeds | 91, 97 | 5, 12; from 30 s instead of 10 s: 61, 121 |
+| Full size in virtual time, a burst of four times the load, three seeds | 3.8, 3.8, 3.6% | 3.6, 3.6, 3.9% |
+| Full size: 300 peer processes, 350 reads/s without a cache, 52,000 reads, three seeds | 47, 4, 69 | 356, 49, 89 |
+| Full size: 160 peer processes, alternating on each of five fixed placements; mean of 2 to 4 runs | 61, 595, 1, 0, 24 | 56, 499, 5, 0, 30 |
+| The strained main job at a quarter of its size, six runs | 1, 0, 11, 164, 1, 0 | 4, 46, 0, 111, 0, 0 |
+
+The fourth row looked like harm, but each of its runs has its own placement, and the fifth shows no consistent difference. The blocking does exist at full size: on 5 Mbit/s,
+16 KiB waited 6.5 s behind a late read's stripes, and under 0.1 s with the patch. But such a read has already missed. The patch would have improved the
+measurement and not the archive's miss rate, so the measurement was corrected instead.
+
+**More hedges.** Each fetch drew one variant, so the variants shared their queues. Cells are late fetches, summed over six scaled runs with various orders of late responses.
+
+| Variant | At the day's demand | At 135% of it |
+| --- | --- | --- |
+| One hedge | 103 | 2,049 |
+| Further hedges within the budget | 85 | 1,989 |
+| Further hedges may overdraw it | 71 | 1,982 |
+| So may a first hedge near the deadline | 70 | 1,846 |
+| Further hedges may overdraw it, and ask two holders | 63 | 1,959 |
+
+With full-size files in virtual time, the fourth variant missed 0.38% at 119% of the roofline, against 0.32%. At 99% there was no miss to remove.
+
+**Subtracting the reported queue from a holder's measured latency** was worse: 1,078 and 2,115 misses against 1,022 and 1,736, in 144,000 reads at 135% of the demand.
+Scaled deadlines left 219 of the 1,022, so these small scaled clusters do not have a third of capacity to spare.
 
 ## Wrong guesses
 

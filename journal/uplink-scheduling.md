@@ -154,3 +154,4 @@ The 1/366 case also has an artefact. Gateways derive deadlines from the real siz
 its size class. On 400 peer processes, deadlines changed nothing (894 and 965 misses in 79,712 reads); with the gateways' deadlines scaled too, 421 missed.
 The final version, with its limit on the stable peers' penalty and unscaled deadlines, missed 352, and 1.5% in the worst hour. Stable peers served 26 to 30% in all four.
 In virtual time the same demand missed 5% scaled, and nothing unscaled. Such runs test coordinators and gateways at size, and overstate the misses.
+`gateway --size-scale` now [removes the part](scale.md#the-gateways-had-the-wrong-deadlines) that came from the deadlines.
