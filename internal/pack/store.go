@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -153,11 +154,16 @@ func (s *Store) classifyError(err error) error {
 		return err
 	case isDiskFull(err):
 		s.isLowOnSpace.Store(true)
-		return link.Errorf(link.CodeFull, "disk is full: %v", err)
+		return link.Errorf(link.CodeFull, "disk is full: %s", s.redactError(err))
 	}
 	s.hasRecentError.Store(true)
 	syncutil.Notify(s.probeWakeup)
-	return link.Errorf(link.CodeUnavailable, "disk error: %v", err)
+	return link.Errorf(link.CodeUnavailable, "disk error: %s", s.redactError(err))
+}
+
+// redactError omits the data directory, which can contain a volunteer's name, from a message that may reach clients.
+func (s *Store) redactError(err error) string {
+	return strings.ReplaceAll(err.Error(), s.directory, packDirectoryName)
 }
 
 func isFileSystemError(err error) bool { return isDiskFull(err) || errors.As(err, new(*fs.PathError)) }
