@@ -137,7 +137,7 @@ func (s *Store) beginRequest() error {
 	s.closeMu.RLock()
 	if s.isClosed {
 		s.closeMu.RUnlock()
-		return link.Errorf(link.CodeUnavailable, "store %s is closed", s.directory)
+		return link.Errorf(link.CodeUnavailable, "the store is closed")
 	}
 	return nil
 }
@@ -147,23 +147,24 @@ func (s *Store) endRequest(err *error) {
 	*err = s.classifyError(*err)
 }
 
-// classifyError gives a file system error its link code, and records it in the store's health.
+// classifyError gives a file system error its link code, and records it in the store's health. It omits the data
+// directory from every error, because the path can name the volunteer and gateways pass the message to clients.
 func (s *Store) classifyError(err error) error {
 	switch {
-	case err == nil || link.GetCode(err) != link.CodeInternal && !isFileSystemError(err):
-		return err
+	case err == nil:
+		return nil
 	case isDiskFull(err):
 		s.isLowOnSpace.Store(true)
-		return link.Errorf(link.CodeFull, "disk is full: %s", s.redactError(err))
+		err = link.Errorf(link.CodeFull, "disk is full: %v", err)
+	case link.GetCode(err) == link.CodeInternal || isFileSystemError(err):
+		s.hasRecentError.Store(true)
+		syncutil.Notify(s.probeWakeup)
+		err = link.Errorf(link.CodeUnavailable, "disk error: %v", err)
 	}
-	s.hasRecentError.Store(true)
-	syncutil.Notify(s.probeWakeup)
-	return link.Errorf(link.CodeUnavailable, "disk error: %s", s.redactError(err))
-}
-
-// redactError omits the data directory, which can contain a volunteer's name, from a message that may reach clients.
-func (s *Store) redactError(err error) string {
-	return strings.ReplaceAll(err.Error(), s.directory, packDirectoryName)
+	if message := err.Error(); strings.Contains(message, s.directory) {
+		return link.Errorf(link.GetCode(err), "%s", strings.ReplaceAll(message, s.directory, packDirectoryName))
+	}
+	return err
 }
 
 func isFileSystemError(err error) bool { return isDiskFull(err) || errors.As(err, new(*fs.PathError)) }

@@ -295,7 +295,14 @@ func TestDiskErrorOmitsDataDirectory(t *testing.T) {
 	f := newDiskFixture(t)
 	f.expectCode(os.Mkdir(f.getOrCreatePack(f.volumeID).path, 0o700), link.CodeOK)
 	f.expectCode(os.WriteFile(filepath.Join(f.getPack(f.volumeID).path, "file"), nil, 0o600), link.CodeOK)
-	err := f.appendFile(makeFile(1, 1, 100))
-	f.expectCode(err, link.CodeUnavailable)
-	f.expectTrue(!strings.Contains(err.Error(), f.dataDirectory), "the error names the data directory: %v", err)
+	expectRedactedError := func() {
+		err := f.appendFile(makeFile(1, 1, 100))
+		f.expectCode(err, link.CodeUnavailable)
+		f.expectTrue(!strings.Contains(err.Error(), f.dataDirectory), "the error names the data directory: %v", err)
+	}
+	expectRedactedError()
+	f.getPack(f.volumeID).setFailure(errInjected)
+	expectRedactedError()
+	f.Close()
+	expectRedactedError()
 }
