@@ -27,6 +27,7 @@ func connectArchive() *client.Client {
 // Store content, and read it back by its hash.
 func Example() {
 	ctx, archive := context.Background(), connectArchive()
+	defer archive.Close()
 	stored, err := archive.PutBytes(ctx, []byte("Minutes of the 1962 meeting\n"))
 	if err != nil {
 		log.Fatal(err)
@@ -38,6 +39,7 @@ func Example() {
 
 func ExampleClient_PutObject() {
 	ctx, archive := context.Background(), connectArchive()
+	defer archive.Close()
 	if err := archive.CreateBucket(ctx, "examples"); err != nil {
 		log.Fatal(err)
 	}
@@ -57,6 +59,7 @@ func ExampleClient_PutObject() {
 
 func ExampleClient_ListObjects() {
 	ctx, archive := context.Background(), connectArchive()
+	defer archive.Close()
 	for object, err := range archive.ListObjects(ctx, client.Name{Bucket: "examples", Key: "letters/"}) {
 		if err != nil {
 			log.Fatal(err)
@@ -67,6 +70,7 @@ func ExampleClient_ListObjects() {
 
 func ExampleClient_CreateLink() {
 	ctx, archive := context.Background(), connectArchive()
+	defer archive.Close()
 	link, err := archive.CreateLink(ctx, client.Name{Bucket: "examples", Key: "letters/1962.txt"}, client.LinkOptions{Lifetime: time.Hour})
 	if err != nil {
 		log.Fatal(err)
