@@ -164,7 +164,11 @@ a shard, and partitions last at most 8 s. The planted bug now gives up after 0.3
 
 A name cache that ignored its lease was not caught either. At a gateway that was cut off, every worker blocked on a write or an uncached
 name. Separate readers of the name that the gateway last found did not help, because the content needs a peer. Reading only that name's
-metadata gave 2 violations in 60 s of partitions.
+metadata gave 2 violations in 60 s of partitions, and none in a later run: writes move on to newer keys within 1.5 s. Some puts now go to the key that a
+gateway last found.
+
+Ignoring rejoining holders gave 129 violations of `write-limit` before slots were reserved for returning groups, and none afterwards; `copy-limit` caught it
+instead. The planted bug now removes the reservation too.
 
 ## Throughput
 

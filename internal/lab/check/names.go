@@ -79,6 +79,10 @@ func (w *Workload) sendNameRequest(random *rand.Rand, gatewayIndex int) int {
 	}
 	keyIndex, operation := keyCount-1-random.Int64N(writtenKeyCount), NameOperation{Method: MethodGet}
 	switch draw := random.IntN(100); {
+	case draw < 3:
+		// A gateway that is cut off keeps reading this key, after the other writes have moved on to newer ones.
+		keyIndex = w.lastReadKeyIndexes[random.IntN(len(w.lastReadKeyIndexes))].Load()
+		fallthrough
 	case draw < 25:
 		operation.Method, operation.Value = MethodPut, w.drawUniqueValue(random)
 	case draw < 40:

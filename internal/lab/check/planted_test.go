@@ -115,8 +115,11 @@ var plantedBugs = []struct {
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 	}},
-	{"RejoiningCopiesDoNotCount", RuleWriteLimit, 1, 6, "kill:rejoin", []SourceEdit{
-		{"internal/shardleader/copylimit.go", "func isRejoining(holder *catalog.Holder, getClass classifier) bool {", "func isRejoining(holder *catalog.Holder, getClass classifier) bool {\nreturn false"},
+	{"OnlySlotsLimitWrites", RuleWriteLimit, 1, 6, "kill:rejoin", []SourceEdit{
+		{"internal/shardleader/copylimit.go", "if volume.CountSlots() == len(volume.Holders) {", "if true {"},
+	}},
+	{"NoSlotIsReserved", RuleRejoinLimit, 1, 6, "kill:rejoin", []SourceEdit{
+		{"internal/shardleader/copylimit.go", "l.Settings.Spare", "0"},
 	}},
 	{"RepairAboveFloor", RuleFloor, 1, 1, "kill:peers", []SourceEdit{
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
