@@ -168,7 +168,10 @@ metadata gave 2 violations in 60 s of partitions, and none in a later run: write
 gateway last found.
 
 Ignoring rejoining holders gave 129 violations of `write-limit` before slots were reserved for returning groups, and none afterwards; `copy-limit` caught it
-instead. The planted bug now removes the reservation too.
+instead. The planted bug now removes the reservation too, and one run of that gave only `rejoin-limit`. So `kill:rejoin` reaches such a write in only some runs.
+
+A peer that does not sync escaped `acknowledgement` in one of two runs. A power loss that approaches the departure timeout lets a lost copy pass as the drop of a
+returning one, even if no copy remains. A scripted history confirms that. Requiring three remaining groups for that exemption caught the planted bug in one run, and added no violation to 30 recorded seeds.
 
 ## Throughput
 
@@ -274,3 +277,32 @@ virtual machine, with real processes on loopback and the disk images in memory. 
 | Failed reads of stored files without such a holder | 19,064 |
 | Repair copies | 7,507 |
 | Files that reached the copy limit | 5,832 |
+
+### At `f05e3f8`
+
+```sh
+unshare -m make check CHECK_FLAGS="--seed 20000 --parallel 10 --loop-disks --directory /dev/shm/check"
+```
+
+At commit `f05e3f8`, **19 of 20 new seeds had no violation, and one failed** because of a [bug in the checker](#findings-at-f05e3f8). The 19 took about 6 min on a
+shared 32-vCPU AMD EPYC virtual machine, with real processes on loopback and the disk images in memory. Three quarters of the requests by hash
+were cache hits, which test little.
+
+The same commit ran for 125 s on [13 separate virtual machines](../docs/promises.md#a-cluster-on-other-machines) with 22 AMD EPYC cores in all: 3 coordinators, 3 gateways,
+12 peers on 6 machines and a client, with `target` 3, `spare` 3 and seed 21000. Its faults were four power losses (all peers, all coordinators, all gateways,
+two peers), two partitions and a one-way partition. It had **no violation with the recipe's recovery time of 25 s, but 9 to 11 failed reads violate
+`readability` with 5, 10 or 15 s**.
+
+| Quantity | 19 seeds | Separate machines, 25 s |
+| --- | --- | --- |
+| Requests by hash; cache hits among them | 12,573,445; 9,327,879 | 497,746; 282,643 |
+| Requests by name; listings; multipart uploads | 260,578; 12,369; 12,848 | 18,223; 957; 919 |
+| Injected faults | 442 | 7 |
+| Acknowledgements checked against disks | 53,777 | 5,308 |
+| Keys found linearizable; keys left undecided by the search's 10 s timeout | 7,750; 6 | 505; 0 |
+| Reads with a provably reachable holder, all answered | 2,633,877 | 55,702 |
+| Failed reads of stored files without such a holder | 34,442 | 1,580 |
+| Repair copies | 2,989 | 166 |
+| Files that reached the copy limit | 2,618 | 9 |
+
+`make check-planted-bugs` last ran at `36ecf86`, and caught all 19 planted bugs.
