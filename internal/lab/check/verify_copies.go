@@ -57,7 +57,7 @@ func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 		}
 		hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool {
 			wasUnsynced := v.wasDestroyed(s, dropsUnsynced) && !v.wasDestroyed(s, altersDisk) && f.mustExist(s.notAfter, s.notAfter) &&
-				!f.mayBeDeleted(o.Start, s.notAfter) && !v.mayBeExpired(peer, o.Start, s.notAfter)
+				!f.mayBeDeleted(o.Start, s.notAfter) && !v.mayBeDropped(f, s, o.Start)
 			return s.peer == peer && s.isPossible(confirmationStart, o.End) && !wasUnsynced
 		})
 		isUnobserved := sampled == maxTime || v.hasFault(peer, altersDisk, confirmationStart, sampled)
@@ -73,6 +73,21 @@ func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 	v.require(RuleAcknowledgement, isSatisfied, f.key, o.End, func() string {
 		return fmt.Sprintf("only %v, with spread %+v, can have had a synced copy after %s", holders, actual, v.describeOperation(o))
 	})
+}
+
+// mayBeDropped reports whether a rejoin, instead of a power loss, can have removed the copy: its peer may have expired
+// since start, and three groups had copies that no power loss removed, or disk faults that the catalog need not know of.
+func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
+	var remaining []string
+	for peer := range v.peers {
+		hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
+			return other.peer == peer && other.isPossible(s.until, s.notAfter) && !v.wasDestroyed(other, dropsUnsynced)
+		})
+		if hasCopy || v.hasFault(peer, altersDisk, start, s.notAfter) {
+			remaining = append(remaining, peer)
+		}
+	}
+	return v.mayBeExpired(s.peer, start, s.notAfter) && v.countSpread(remaining).groups >= requiredGroupCount
 }
 
 // checkRemovals requires a reason for each copy that disappears while its file must exist.

@@ -188,6 +188,10 @@ func TestRules(t *testing.T) {
 			fillWithOneGroup(s, "p3", "p4", "p5")
 			s.setCopies(50, 999, "p5")
 		}},
+		"LongPowerLossRemovesEveryCopy": {RuleAcknowledgement, func(s *script) {
+			s.setCopies(10, 39, "p0", "p1", "p2")
+			s.addFault(faultPowerLoss, 12, 40, "p0", "p1", "p2")
+		}},
 		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
 		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
 		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
