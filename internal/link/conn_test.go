@@ -51,7 +51,7 @@ func TestConcurrentCallsWithCancellation(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	testutil.WaitUntil(t, "every slot and queued byte is released", func() bool {
+	waitUntil(t, "every slot and queued byte is released", func() bool {
 		return countAdmitted(client) == 0 && countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0
 	})
 }
@@ -146,7 +146,7 @@ func TestConcurrencyLimitAdmitsOtherMethods(t *testing.T) {
 			results <- err
 		}()
 	}
-	testutil.WaitUntil(t, "both calls are admitted", func() bool { return countAdmitted(server) == 2 })
+	waitUntil(t, "both calls are admitted", func() bool { return countAdmitted(server) == 2 })
 	_, err := client.Call(t.Context(), Request{Method: 1})
 	requireCode(t, err, CodeOverloaded)
 	_, err = client.Call(t.Context(), Request{Method: 2})
@@ -158,7 +158,7 @@ func TestConcurrencyLimitAdmitsOtherMethods(t *testing.T) {
 			t.Errorf("call on a closed connection returned %v", err)
 		}
 	}
-	testutil.WaitUntil(t, "the handlers are cancelled", func() bool { return countAdmitted(server) == 0 })
+	waitUntil(t, "the handlers are cancelled", func() bool { return countAdmitted(server) == 0 })
 }
 
 func TestPausedRemoteBlocksNoCaller(t *testing.T) {

@@ -32,6 +32,19 @@ func generateBytes(seed byte, size int) []byte {
 	return data
 }
 
+// waitUntil requires condition within testTimeout. That must stay below lateOffset and writeTimeout, whose expiry
+// releases the slots and bytes that a bug has leaked.
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	start := time.Now()
+	testutil.WaitUntil(t, description, func() bool {
+		if time.Since(start) > testTimeout {
+			t.Fatalf("timed out after %v waiting until %s", testTimeout, description)
+		}
+		return condition()
+	})
+}
+
 func requireCode(t testing.TB, err error, expected Code) {
 	t.Helper()
 	if GetCode(err) != expected {

@@ -66,7 +66,7 @@ func TestPooledResponsesWithCancellation(t *testing.T) {
 			})
 		}
 		workers.Wait()
-		testutil.WaitUntil(t, "every slot and queued byte is released", func() bool { return countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0 })
+		waitUntil(t, "every slot and queued byte is released", func() bool { return countAdmitted(server) == 0 && uplink.GetQueuedBytes() == 0 })
 	}
 	if inlineCount.Load() == 0 || ordinaryCount.Load() == 0 {
 		t.Errorf("%d calls were served inline and %d were not; expected some of each", inlineCount.Load(), ordinaryCount.Load())
@@ -103,7 +103,7 @@ func connectRawClient(t *testing.T, options Options) (*Conn, *tls.Conn) {
 func TestFullSocketBlocksNoCaller(t *testing.T) {
 	conn, _ := connectRawClient(t, Options{})
 	payload := make([]byte, 60<<10) // One batch, which its caller writes.
-	testutil.WaitUntil(t, "a request stays queued", func() bool {
+	waitUntil(t, "a request stays queued", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		lastSend := conn.transport.lastSend.Load()
@@ -133,10 +133,10 @@ func TestFullSocketDoesNotBlockReader(t *testing.T) {
 	}
 	_, err := stream.Write(requests)
 	testutil.RequireNoError(t, err)
-	testutil.WaitUntil(t, "every request is served", func() bool { return servedCount.Load() == requestCount })
+	waitUntil(t, "every request is served", func() bool { return servedCount.Load() == requestCount })
 	_, err = stream.Write(cancels)
 	testutil.RequireNoError(t, err)
-	testutil.WaitUntil(t, "every response is dropped", func() bool { return countAdmitted(conn) == 0 })
+	waitUntil(t, "every response is dropped", func() bool { return countAdmitted(conn) == 0 })
 }
 
 func TestRecordsBetweenBatchesAreBoundedAndKeepTheirOrder(t *testing.T) {

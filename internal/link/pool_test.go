@@ -52,7 +52,7 @@ func TestPoolSharesOneConnectionAndRedials(t *testing.T) {
 	testutil.RequireNoError(t, (<-opened).Close())
 	requireCode(t, call(), CodeUnavailable)
 	isDown.Store(false)
-	testutil.WaitUntil(t, "the pool has redialed", func() bool { return call() == nil })
+	waitUntil(t, "the pool has redialed", func() bool { return call() == nil })
 
 	pool.Close()
 	if err := call(); !errors.Is(err, net.ErrClosed) {
@@ -78,7 +78,7 @@ func TestPoolDoesNotWaitForAddressKnownToBeDown(t *testing.T) {
 	}
 
 	serveOn(t, listener, acceptWith(Options{Handler: echoHandler}))
-	testutil.WaitUntil(t, "the pool has connected", func() bool {
+	waitUntil(t, "the pool has connected", func() bool {
 		_, err := caller.Call(t.Context(), Request{})
 		return err == nil
 	})

@@ -53,6 +53,20 @@ func TestCachedReadEqualsRead(t *testing.T) {
 	f.expectTrue(!ok, "a removed file was served")
 }
 
+// TestCachedReadIsRarelyRefused bounds the refusals that the retries of readCached conceal.
+func TestCachedReadIsRarelyRefused(t *testing.T) {
+	const callCount, maxRefusalCount = 2000, 10
+	file := makeFile(1, 1, chunkSize)
+	f, _ := newCachedFixture(t, file)
+	refusalCount := 0
+	for range callCount {
+		if _, ok := f.ReadCached(&wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Length: chunkSize}); !ok {
+			refusalCount++
+		}
+	}
+	f.expectTrue(refusalCount <= maxRefusalCount, "%d of %d calls were refused; expected at most %d", refusalCount, callCount, maxRefusalCount)
+}
+
 // TestCachedReadStartsNoDiskOperation checks the three ways in which a read with RWF_NOWAIT could wait for a stalled disk.
 func TestCachedReadStartsNoDiskOperation(t *testing.T) {
 	file := makeFile(1, 1, 16*chunkSize)
