@@ -365,7 +365,7 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	for _, o := range slices.Backward(f.operations) {
 		if o.IsAudit && o.Method == MethodPut && len(f.puts) > 1 {
 			missingGroupCount := requiredGroupCount - v.countSpread(holders).groups
-			if !isSuccess(o.Status) && missingGroupCount > 0 && len(holders)+missingGroupCount > v.settings.Target+v.settings.Spare {
+			if o.Status == http.StatusServiceUnavailable && missingGroupCount > 0 && len(holders)+missingGroupCount > v.settings.Target+v.settings.Spare {
 				v.report.Paths["repeated uploads refused because three groups would exceed the limit"]++
 				break
 			}

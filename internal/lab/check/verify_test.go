@@ -75,6 +75,21 @@ func TestRules(t *testing.T) {
 		s.addOperation(MethodGet, 90, status).IsAudit = true
 		s.Listings = []Listing{{File: testFile, Start: convertSeconds(91), End: convertSeconds(92), Peers: peers}}
 	}
+	repeatUpload := func(s *script, status int) {
+		s.addOperation(MethodPut, 80, status).IsAudit = true
+		fresh := s.addOperation(MethodPut, 99.9, 201)
+		fresh.File, fresh.IsAudit = testFile+1, true
+		audit(s, 200, "p0", "p1")
+	}
+	// p2 loses its disk, and the peers that replace it are in p1's group.
+	replaceThirdGroup := func(s *script, peers ...string) {
+		s.addFault(faultEmptyDisk, 43, 44, "p2")
+		s.setCopies(10, 43.5, "p2")
+		s.setCopies(45, 999, peers...)
+		for _, peer := range peers {
+			s.Peers[peer] = s.Peers["p1"]
+		}
+	}
 	replaceExpiredHolder := func(s *script, dropTime float64) {
 		s.addFault(faultKill, 20, 60, "p0", "p1")
 		s.setCopies(22, 999, "p3")
@@ -162,16 +177,16 @@ func TestRules(t *testing.T) {
 			s.addOperation(MethodGet, 20, 200).End = convertSeconds(35)
 			s.Faults = append(s.Faults, Fault{Kind: faultLinkStall, Nodes: []string{"g0"}, Others: []string{"p0", "p1", "p2"}, Start: convertSeconds(19), End: convertSeconds(35)})
 		}},
-		"CopyBesideRejoiningHolder": {RuleWriteLimit, func(s *script) { copyAfterReturn(s, 75) }},
-		"CopyDecidedBeforeReturn":   {"", func(s *script) { copyAfterReturn(s, 65) }},
-		"CopyBeforeSecondUpload":    {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
-		"CopyOfSecondUpload":        {"", func(s *script) { s.setCopies(40, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
-		"RepeatedUploadIsRefused": {RuleConvergence, func(s *script) {
-			s.addOperation(MethodPut, 80, 503).IsAudit = true
-			fresh := s.addOperation(MethodPut, 99.9, 201)
-			fresh.File, fresh.IsAudit = testFile+1, true
-			audit(s, 200, "p0", "p1", "p2")
-		}},
+		"CopyBesideRejoiningHolder":           {RuleWriteLimit, func(s *script) { copyAfterReturn(s, 75) }},
+		"CopyDecidedBeforeReturn":             {"", func(s *script) { copyAfterReturn(s, 65) }},
+		"CopyBeforeSecondUpload":              {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
+		"CopyOfSecondUpload":                  {"", func(s *script) { s.setCopies(40, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
+		"RepeatedUploadIsRefused":             {RuleConvergence, func(s *script) { repeatUpload(s, 503) }},
+		"RepeatedUploadIsRefusedBelowLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3"); repeatUpload(s, 503) }},
+		"RepeatedUploadIsRefusedAtLimit":      {"", func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, 503) }},
+		"RepeatedUploadIsUnansweredAtLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, statusNoAnswer) }},
+		"TwoGroupsExceedLimitWithoutReturn":   {RuleCopyLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5") }},
+		"TwoGroupsExceedLimitAfterReturn":     {"", func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5"); s.addFault(faultKill, 20, 60, "p0") }},
 		"HoldersAreNotListed":                 {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
 		"RestoredCopyIsRemoved":               {"", func(s *script) { restoreFifthCopy(s, 43) }},
 		"RestoredCopyStays":                   {RuleCopyLimit, func(s *script) { restoreFifthCopy(s, 999) }},
