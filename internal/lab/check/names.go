@@ -15,6 +15,10 @@ import (
 // with an unknown outcome of each key, any of which can explain a later read.
 const writtenKeyCount = 6
 
+// The first longLivedKeyCount keys are also read and overwritten for the whole run, each by its own workers. Overwrites
+// are rare, so a gateway nearly always has these keys cached when it is cut off.
+const longLivedKeyCount = 4
+
 // NameOperation is one request for a named object, and its answer.
 type NameOperation struct {
 	Key        string
@@ -101,12 +105,26 @@ func (w *Workload) sendNameRequest(random *rand.Rand, gatewayIndex int) int {
 }
 
 // repeatNameRead reads the metadata of the name that the gateway has most probably cached. Other requests by name block
-// or need a peer at a gateway that is cut off, so only these can show that it answers from an outdated cache.
+// or need a peer at a gateway that is cut off, so only metadata can show that it answers from an outdated cache.
 func (w *Workload) repeatNameRead(_ *rand.Rand, gatewayIndex int) int {
 	if w.keyCount.Load() == 0 {
 		return statusNotSent
 	}
 	return w.sendNameOperation(NameOperation{Method: MethodHead}, w.lastReadKeyIndexes[gatewayIndex].Load(), gatewayIndex)
+}
+
+// newLongLivedKeyStep returns a worker's step that sends one request with the method for the key at keyIndex.
+func (w *Workload) newLongLivedKeyStep(method Method, keyIndex int64) func(*rand.Rand, int) int {
+	return func(random *rand.Rand, gatewayIndex int) int {
+		if w.keyCount.Load() == 0 {
+			return statusNotSent
+		}
+		operation := NameOperation{Method: method}
+		if method == MethodPut {
+			operation.Value = w.drawUniqueValue(random)
+		}
+		return w.sendNameOperation(operation, keyIndex, gatewayIndex)
+	}
 }
 
 func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, gatewayIndex int) int {

@@ -115,7 +115,7 @@ var plantedBugs = []struct {
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 	}},
-	{"OnlySlotsLimitWrites", RuleWriteLimit, 1, 6, "kill:rejoin", []SourceEdit{
+	{"OnlySlotsLimitWrites", RuleWriteLimit, 1, 6, "kill:late-rejoin", []SourceEdit{
 		{"internal/shardleader/copylimit.go", "if volume.CountSlots() == len(volume.Holders) {", "if true {"},
 	}},
 	{"NoSlotIsReserved", RuleRejoinLimit, 1, 6, "kill:rejoin", []SourceEdit{

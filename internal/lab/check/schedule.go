@@ -58,7 +58,7 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	}
 	add(faultLinkStall, targetPeerLink, targetGatewayLink, targetAfterPartition, targetPeers, targetGateway, targetLeader)
 	add(faultPartition, targetPeerLink, targetGatewayLink)
-	add(faultKill, targetRejoin, targetRejoin)
+	add(faultKill, targetRejoin, targetRejoin, targetLateRejoin)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
 	}

@@ -13,6 +13,7 @@ const (
 	targetGatewayLink    = "gateway-link"
 	targetAfterPartition = "after-partition"
 	targetRejoin         = "rejoin"
+	targetLateRejoin     = "late-rejoin"
 )
 
 // minLinkStall outlasts the time for which a gateway waits for a silent holder.
@@ -25,6 +26,8 @@ func (t *testbed) planSequence(random *rand.Rand, selected scenario) []injection
 		return t.planLinkFault(random, selected)
 	case targetRejoin:
 		return t.planRejoin(random, selected.kind)
+	case targetLateRejoin:
+		return t.planLateRejoin(random, selected.kind)
 	}
 	return nil
 }
@@ -59,12 +62,22 @@ func (t *testbed) planLinkFault(random *rand.Rand, selected scenario) (sequence 
 		newInjection(random, Fault{Kind: faultKill, Nodes: stopped}, checkStart, duration))
 }
 
+// selectExpiringPeers returns the peers of all but two churn groups, and the other peers.
+func (t *testbed) selectExpiringPeers(random *rand.Rand) (expiring, remaining []string) {
+	expiring = t.selectNodes(random, targetMostGroups)
+	return expiring, slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool { return slices.Contains(expiring, peer) })
+}
+
+// getExpiryDelay returns a time after which a stopped peer is expired, unless the departure timeout exceeds maxFaultDuration.
+func (t *testbed) getExpiryDelay() time.Duration {
+	return min(t.DepartureTimeout, maxFaultDuration) + time.Second
+}
+
 // planRejoin stops all but two churn groups until repair has given their slots to those two. The returning holders then
 // have no slot, but some files need their group. Short outages of the other peers start repairs and completions beside them.
 func (t *testbed) planRejoin(random *rand.Rand, kind string) (sequence []injection) {
-	expiring := t.selectNodes(random, targetMostGroups)
-	remaining := slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool { return slices.Contains(expiring, peer) })
-	elapsed := min(t.DepartureTimeout, maxFaultDuration) + time.Second
+	expiring, remaining := t.selectExpiringPeers(random)
+	elapsed := t.getExpiryDelay()
 	stopEachRemainingPeer := func() {
 		for _, peer := range drawNodes(random, remaining, min(len(remaining), 4)) {
 			duration := drawDuration(random, time.Second, 3*time.Second)
@@ -77,4 +90,19 @@ func (t *testbed) planRejoin(random *rand.Rand, kind string) (sequence []injecti
 	elapsed += t.getRecoveryDelay() + repairLatency
 	stopEachRemainingPeer()
 	return sequence
+}
+
+// planLateRejoin stops all but two churn groups, and restarts half of those peers early. Repeated uploads give them the
+// other half's slots, for single files, so a volume's other files still need its late holder. A final outage of the two
+// groups puts those files below the floor while they are at the limit and a slot lacks them.
+func (t *testbed) planLateRejoin(random *rand.Rand, kind string) []injection {
+	const stepDuration = 4 * time.Second
+	expiring, remaining := t.selectExpiringPeers(random)
+	expiring = drawNodes(random, expiring, len(expiring))
+	lateReturn := t.getExpiryDelay() + stepDuration
+	return []injection{
+		newInjection(random, Fault{Kind: kind, Nodes: expiring[:len(expiring)/2]}, 0, t.getExpiryDelay()),
+		newInjection(random, Fault{Kind: kind, Nodes: expiring[len(expiring)/2:]}, 0, lateReturn),
+		newInjection(random, Fault{Kind: faultKill, Nodes: remaining}, lateReturn+t.getRecoveryDelay()+repairLatency, stepDuration),
+	}
 }

@@ -50,7 +50,7 @@ var configurations = []configuration{
 		{faultLinkStall, targetPeerLink}, {faultLinkStall, targetAfterPartition}, {faultLinkStall, targetGatewayLink},
 	}},
 	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 6 * time.Second}, 18, 2, 3, shortHeartbeatInterval, []scenario{
-		{faultKill, targetPeers}, {faultKill, targetRejoin}, {faultKill, targetRejoin},
+		{faultKill, targetPeers}, {faultKill, targetLateRejoin}, {faultKill, targetRejoin}, {faultKill, targetRejoin},
 	}},
 }
 

@@ -177,6 +177,10 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.sendNameRequest)
 	startWorkers(writersPerGateway/4, w.options.WriteRate/2, w.repeatNameRead)
+	for keyIndex := range int64(longLivedKeyCount) {
+		startWorkers(1, w.options.WriteRate/4, w.newLongLivedKeyStep(MethodHead, keyIndex))
+		startWorkers(2, w.options.WriteRate/100, w.newLongLivedKeyStep(MethodPut, keyIndex))
+	}
 	if len(w.s3Clients) > 0 {
 		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
 	}
