@@ -118,3 +118,12 @@ for each missing group, at most `spare`. That seed's `spare` is 1, so it keeps i
 its other groups are away, which may be for ever.
 With `spare` 1 and 2, the wider workload then left 3 of 3,000 files over the limit. One spanned two groups. The other two, from one seed with `spare` 2, spanned three and are
 **not explained**: neither a repetition of that seed nor 250 seeds of its configuration reproduced them.
+
+### Reconciliation that never ended
+
+One of 21 seeds at `cc79b39` left two files at 5 copies of 4, and refused two repeated uploads at 3 copies of 4. Three causes combined:
+
+- The state machine allowed a drop only if every file of the volume was on another active holder, even a file that the dropped holder lacked. One file that
+  only rejoining holders had thus blocked every drop in its volume. The check now covers the holder's own files.
+- Rejoining holders that each added a group left the reserved slot to one another. A holder that adds a group now takes it.
+- Each refused upload renewed the timeout that protects empty holders from a drop. A refused upload of known content no longer does.

@@ -83,9 +83,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	return Result{}
 }
 
-// isRedundant reports whether every live file is on record at an active holder other than the given one.
+// isRedundant reports whether each live file of which a holder has bytes is on record at another active holder.
 func isRedundant(volume *Volume, holder *Holder) bool {
-	uncovered := volume.Live
+	uncovered := volume.ListCopies(holder).Union(holder.Corrupt)
 	for _, other := range volume.Holders {
 		if other.Placement != holder.Placement && other.IsWritable() {
 			uncovered = uncovered.Intersect(other.Missing)

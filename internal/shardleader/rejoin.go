@@ -77,9 +77,15 @@ func (l *Leader) rejoinHolder(ctx context.Context, volumeID uint64, placement ui
 }
 
 // isSlotReserved reports whether a rejoining holder must leave a volume's free slots to other expired holders.
+// A file to which the holder itself adds a churn group reserves none against it, or all such holders would wait.
 func (l *Leader) isSlotReserved(table *roster.Table, volume *catalog.Volume, holder *catalog.Holder) bool {
 	reserved := l.countReservedSlots(table, volume, holder.PeerID, func(other *catalog.Holder) bool { return other.State == catalog.HolderExpired })
-	return !reserved.listAtLeast(l.Settings.GetCopyLimit() - volume.CountSlots()).Intersect(volume.ListCopies(holder)).IsEmpty()
+	files := reserved.listAtLeast(l.Settings.GetCopyLimit() - volume.CountSlots()).Intersect(volume.ListCopies(holder))
+	if files.IsEmpty() {
+		return false
+	}
+	group := table.Population.GetFactors(table.Find(holder.PeerID).Index).Group
+	return !files.Intersect(collectGroupCopies(table, volume, (*catalog.Holder).IsWritable)[group]).IsEmpty()
 }
 
 // listDroppable returns the copies that a holder without a slot may lose once they are verified elsewhere: all of them
@@ -113,13 +119,18 @@ func listOnlineCopies(volume *catalog.Volume, getClass classifier) seqset.Set {
 
 // listSpreadFiles returns the files that the selected holders have in three churn groups, among the counted copies.
 func listSpreadFiles(table *roster.Table, volume *catalog.Volume, isSelected func(*catalog.Holder) bool) seqset.Set {
+	return collectGroupCopies(table, volume, isSelected).listSpread(volume.Live)
+}
+
+// collectGroupCopies returns the copies of the selected holders that are counted and trusted.
+func collectGroupCopies(table *roster.Table, volume *catalog.Volume, isSelected func(*catalog.Holder) bool) groupCopies {
 	copiesByGroup := groupCopies{}
 	for _, holder := range volume.Holders {
 		if peer := table.Find(holder.PeerID); isSelected(&holder) && peer.Index >= 0 && classifyHolder(&holder, peer).includes(classCounted|classTrusted) {
 			copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, volume.ListCopies(&holder))
 		}
 	}
-	return copiesByGroup.listSpread(volume.Live)
+	return copiesByGroup
 }
 
 // verifyElsewhere reads and verifies files on the online, active holders other than the given one.

@@ -3,7 +3,6 @@ package shardleader
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -32,10 +31,9 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 	return plan.encode(file), nil
 }
 
-// planIntent starts or renews the timeout of a file's generation, and chooses its targets.
+// planIntent chooses the targets of a file's generation.
 func (l *Leader) planIntent(file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan) {
 	l.plan(func(table *roster.Table) {
-		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
 		if len(failedPeerIDs) > 0 {
 			l.closeVolume(file.VolumeId)
 		}

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -39,7 +40,7 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 }
 
 // planUpload chooses the holders that have the file, then those that the spread needs, and for new content others up
-// to the target count.
+// to the target count. It starts or renews the generation's timeout.
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
 	volume, getClass, plan := l.Shard.GetVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
@@ -78,6 +79,10 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	choose(func(hasCopy bool, _ policy.Factors) bool { return hasCopy })
 	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
 	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(l.Settings.Target) })
+	// A refused upload of known content must not keep the volume's empty holders from being dropped.
+	if !isKnown || plan.isComplete() {
+		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
+	}
 	return plan
 }
 
