@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -110,7 +112,7 @@ func (n *network) waitForRoute(sender, receiver func() string, connectTime Time)
 }
 
 func (n *network) startProxy(server, advertisedAddress, listenAddress string) error {
-	listener, err := net.Listen("tcp", advertisedAddress)
+	listener, err := listenWithRetry(advertisedAddress)
 	if err != nil {
 		return err
 	}
@@ -195,4 +197,15 @@ func readDescriptorOwners(processes map[int]string) map[string]string {
 		}
 	}
 	return owners
+}
+
+// listenWithRetry waits up to readinessTimeout for address. The launcher has just closed its own listener there, but a child
+// process that another cluster is starting keeps a copy of that descriptor until its exec.
+func listenWithRetry(address string) (net.Listener, error) {
+	for deadline := getTime() + readinessTimeout; ; time.Sleep(retryDelay) {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || getTime() > deadline {
+			return listener, err
+		}
+	}
 }

@@ -164,6 +164,10 @@ func TestPlantedBugs(t *testing.T) {
 				// One sequence takes up to 35 s, and not every one reaches its state.
 				options.Duration = 150 * time.Second
 			}
+			if bug.rule == RuleRepairStorm {
+				// Only a volume with exactly one unaffected holder is repaired, and a short run has few volumes.
+				options.Duration = 150 * time.Second
+			}
 			if options.UsesLoopDisks && os.Geteuid() != 0 {
 				t.Skip("loop disks need root")
 			}
