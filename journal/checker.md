@@ -173,6 +173,48 @@ instead. The planted bug now removes the reservation too, and one run of that ga
 A peer that does not sync escaped `acknowledgement` in one of two runs. A power loss that approaches the departure timeout lets a lost copy pass as the drop of a
 returning one, even if no copy remains. A scripted history confirms that. Requiring three remaining groups for that exemption caught the planted bug in one run, and added no violation to 30 recorded seeds.
 
+## The release check
+
+### Seed 40011
+
+`make check` with seeds 40000 to 40020 ran at `cc79b39`: 16,006,392 requests, 605 faults and 4 of `machine-stall`. Twenty seeds passed. Seed 40011, of
+configuration 6, had four violations, and lost no data. The causes come from its logs and from the volume records on a coordinator's disk.
+
+| Rule | Observation | Cause |
+| --- | --- | --- |
+| `copy-limit` | Two files had 5 copies of 4, in four groups. The one that was examined still had them 100 s later. | Another file of its volume was only on rejoining holders, so the state machine refused every drop. |
+| `convergence` | Repeated uploads of two files with 3 copies of 4 were refused for a minute. | The same check kept three empty holders in their slots, and four rejoining holders left the free slot to one another. |
+
+A simulated test reproduced the first in 0.1 s. Commit `1c29145` has the [fix](copy-limit.md#reconciliation-that-never-ended). Thirty earlier seeds had not
+reached this state, so the passing campaign after the fix is weaker evidence for it than its regression tests.
+
+### Second review of changed checks
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| The link tests' wait went from 30 to 60 s. | Weaker. The link's write timeout is 60 s too, and releases leaked slots. With cancellations ignored, `TestFullSocketDoesNotBlockReader` passed 3 of 3 runs. | 30 s again; 3 of 3 fail. |
+| The cached read tests make three attempts. | Weaker. A read that refuses every second call passed. Wrong bytes and the expected refusals are checked as before. | A further test allows 10 refusals in 2,000 calls. It fails with that bug, and passed 200 runs under load without it. |
+| `checkFinalState` exempts a repeated upload. | Too wide. The design allows a refusal, but a request without an answer was exempt too, and no test covered it. | Only a 503, with three scripted histories |
+| `selectLimitRule` exempts undroppable copies. | Follows the design's drop rule. From outside, any peer that may have expired counts as returned, which at a timeout of 6 s includes an outage of 1 s. The checker does not read `over_limit_files`. | Unchanged; two more scripted histories |
+| `machine-stall` | Not in the design, but a stalled proxy is a real partition. A slow lookup of a connection's owner delays only new connections, yet exempts every node. | Unchanged. It did not occur in the final 31 seeds. |
+| Some puts go to the name that a gateway last found. | As strict: no rule changed, and those requests were puts before. | Kept |
+
+### Planted bugs that escaped
+
+No seed was changed. The last figure of each row is from a full `make check-planted-bugs`.
+
+| Planted bug | Change | Violations of its rule |
+| --- | --- | --- |
+| `OnlySlotsLimitWrites` | `kill:late-rejoin` leaves files at the limit while a slot lacks them, and then puts them below `floor`. | 1,059; 1,065; 509; 850 |
+| `NameCacheOutlivesLease` | Four long-lived keys have their own readers and writers. | 8; 7; 7; 4 keys |
+| `GatewayLossIsDeparture`, which escaped in one run | 150 s instead of 25 s, for more volumes | 5; 21; 14 |
+
+The earlier, narrower bug, in which only rejoining copies do not count, was planted again. It broke `write-limit` in one of three runs, only `copy-limit` in
+another, and nothing in the third, so it is not in the list. Three tests in `internal/shardleader` fail with it.
+
+In one full run, three of 22 clusters did not start, because a proxy's port was in use. The probable cause is a child process that had inherited the
+launcher's probing listener until its exec. The proxy now retries.
+
 ## Throughput
 
 With one pool of readers, reads of absent files blocked every reader while the catalog was down: ten seeds gave 579,000
@@ -306,3 +348,36 @@ two peers), two partitions and a one-way partition. It had **no violation with t
 | Files that reached the copy limit | 2,618 | 9 |
 
 `make check-planted-bugs` last ran at `36ecf86`, and caught all 19 planted bugs.
+
+### From `5771cb2` to `fadd425`
+
+```sh
+unshare -m bin/holdfast-lab check --seed 31070 --seeds 5 --parallel 5 --duration 130s --read-rate 600 --write-rate 100 \
+    --clock-skew-source . --loop-disks --directory /dev/shm/check
+```
+
+**Seeds 31045 to 31074 had no violation.** They ran in six such batches, on commits from `5771cb2` to `fadd425`. The first batch had
+`--operations 500000 --read-rate 30000 --write-rate 150` instead, and the second `--write-rate 130`. They shared 10 cores of a 32-vCPU AMD EPYC virtual machine with other runs, with real processes on
+loopback and the disk images in memory. Cache hits test little.
+
+| Quantity | 30 seeds |
+| --- | --- |
+| Requests by hash; cache hits among them | 5,633,168; 3,168,650 |
+| Listings; multipart uploads | 22,938; 23,081 |
+| Injected faults; `machine-stall` | 780; 12 |
+| Acknowledgements checked against disks | 185,767 |
+| Keys found linearizable; undecided | 17,028; 0 |
+| Reads with a provably reachable holder, all answered | 1,516,221 |
+| Failed reads of stored files without such a holder | 22,268 |
+| Repair copies | 23,907 |
+| Files that reached the copy limit | 13,253 |
+
+At `6d36224`, all 22 planted bugs caused violations, but two broke only other rules than their own, so `make check-planted-bugs` failed:
+the peer that does not sync, and writes that only the slots limit. The last run on [separate machines](#at-f05e3f8) was at `f05e3f8`.
+
+The rules [excuse](../docs/promises.md#what-the-rules-excuse) and count two open findings.
+
+| Finding | Condition | In the 30 seeds |
+| --- | --- | --- |
+| A file stays over the copy limit. | It needs more than `spare` returned peers for three churn groups, or all its copies span fewer than three. | 668 files |
+| Uploading a stored file again keeps answering 503. | Its copies span fewer than three groups, and the limit leaves no room for more. It stays readable. | 1 file |
