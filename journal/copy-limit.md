@@ -116,8 +116,8 @@ In the wider random workload, 7 of 1,500 files with `spare` 1 still ended over t
 One reserved slot was too few when only one group stayed online: 365 files of one seed ended in groups A, A, A, B, C at a limit of 4. The reservation is now one slot
 for each missing group, at most `spare`. That seed's `spare` is 1, so it keeps its excess. Reserving more would hold a file below `floor` for as long as
 its other groups are away, which may be for ever.
-With `spare` 1 and 2, the wider workload then left 3 of 3,000 files over the limit. One spanned two groups. The other two, from one seed with `spare` 2, spanned three and are
-**not explained**: neither a repetition of that seed nor 250 seeds of its configuration reproduced them.
+With `spare` 1 and 2, the wider workload then left 3 of 3,000 files over the limit. One spanned two groups. The other two, from one seed with `spare` 2, spanned three.
+A trace of 60 repetitions showed the cause: that seed restores the catalog and never runs `recover`, so a holder with unknown generations is not dropped, as designed.
 
 ### Reconciliation that never ended
 

@@ -214,3 +214,21 @@ nothing sheds load:** the first current run had a p99 under 40 ms for three hour
 
 On a quiet host the gateways use 10 cores, the peers 5.4 (12 at `baseline`), the coordinators 3 and the generator 3. A peer's
 proportional set size is 6 MB. The most stable 5% of peers serve 9 to 11% of the fetches, and 16 to 20% of the bytes.
+
+## Release measurements
+
+Each row is three alternating pairs of runs on an idle 32-vCPU machine. `docs/main-job.md` has the second.
+
+| Candidate | Its worst hour | Its p99, ms; over that of 20:00 | The baseline's worst hour | The baseline's p99, ms |
+| --- | --- | --- | --- | --- |
+| `cc79b39` | 0, 0, 0 | 50, 35, 37; 2.04, 1.6, 1.5 | 33%, 0, 4.1% | 1,219; 152; 1,008 |
+| `1c29145` | 0, 0, 0 | 36, 35, 33; 1.7, 1.6, 1.9 | 41%, 0, 0.0005% | 1,258; 281; 327 |
+
+The baseline needs nearly the whole machine, so its miss rate follows what the host withholds. Its two worst runs lost 1.7 and 3.3 cores, and no run of the candidates
+lost more than 0.4, so the miss rates overstate the difference. The 29 to 31% less CPU time and the latencies of the other runs are the fairer comparison.
+
+Killing a gateway failed 0, 0 and 187 reads at `1c29145`, and 749, 0 and 0 at `f4870b4` in alternation. Each failing run was its commit's run with the most withheld CPU. That the two
+remaining gateways refused reads for lack of CPU is a guess.
+
+Against the rivals, the medians of `cc79b39` were 6 to 10% below those of `f4870b4` for uncached HTTP reads and for uploads at `--target 3`. SeaweedFS's own medians were 5 to 12% lower in the
+same runs, so the cost of the route monitor could not be separated from noise.
