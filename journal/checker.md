@@ -381,3 +381,10 @@ The rules [excuse](../docs/promises.md#what-the-rules-excuse) and count two open
 | --- | --- | --- |
 | A file stays over the copy limit. | It needs more than `spare` returned peers for three churn groups, or all its copies span fewer than three. | 668 files |
 | Uploading a stored file again keeps answering 503. | Its copies span fewer than three groups, and the limit leaves no room for more. It stays readable. | 1 file |
+
+## A false report on separate machines
+
+Seed 43001 at `1c29145` (spare 2, departure timeout 20 s, 1,889,114 requests) first gave 26 violations of `acknowledgement`. A rejoining peer dropped its copy at 251 s, as it
+restarted after a power loss. The rule accepts that as a drop only if three groups have copies that no power loss removed. Those copies vanished at 302 s, at the end of another
+power loss, but because a client had deleted the file at 298.5 s. A copy that outlived the drop and may have been deleted afterwards now counts as remaining.
+`TestRules/DropBeforeDeleteDuringPowerLoss` has the case. The same history then had no violation.

@@ -81,7 +81,9 @@ func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
 	var remaining []string
 	for peer := range v.peers {
 		hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
-			return other.peer == peer && other.isPossible(s.until, s.notAfter) && !v.wasDestroyed(other, dropsUnsynced)
+			// A delete during a later power loss removes its copies as the peers restart.
+			isDeletedLater := other.until > s.notAfter && f.mayBeDeleted(s.notAfter, other.notAfter)
+			return other.peer == peer && other.isPossible(s.until, s.notAfter) && (isDeletedLater || !v.wasDestroyed(other, dropsUnsynced))
 		})
 		if hasCopy || v.hasFault(peer, altersDisk, start, s.notAfter) {
 			remaining = append(remaining, peer)

@@ -207,6 +207,14 @@ func TestRules(t *testing.T) {
 			s.setCopies(10, 39, "p0", "p1", "p2")
 			s.addFault(faultPowerLoss, 12, 40, "p0", "p1", "p2")
 		}},
+		"DropBeforeDeleteDuringPowerLoss": {"", func(s *script) {
+			s.addFault(faultPowerLoss, 20, 60, "p0")
+			s.setCopies(10, 59, "p0")
+			s.addFault(faultPowerLoss, 80, 85, "p1", "p2", "p3")
+			s.addOperation(MethodDelete, 81, http.StatusNoContent)
+			s.setCopies(10, 84.9, "p1", "p2")
+			s.setCopies(22, 84.9, "p3")
+		}},
 		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
 		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
 		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
