@@ -82,7 +82,8 @@ func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
 	for peer := range v.peers {
 		hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
 			// A delete during a later power loss removes its copies as the peers restart.
-			isDeletedLater := other.until > s.notAfter && f.mayBeDeleted(s.notAfter, other.notAfter)
+			isDeletedLater := other.until > s.notAfter && 
+				slices.ContainsFunc(f.confirmedDeletes, func(i interval) bool { return i.overlaps(s.notAfter, other.notAfter) })
 			return other.peer == peer && other.isPossible(s.until, s.notAfter) && (isDeletedLater || !v.wasDestroyed(other, dropsUnsynced))
 		})
 		if hasCopy || v.hasFault(peer, altersDisk, start, s.notAfter) {
@@ -277,7 +278,8 @@ func (v *verifier) checkFloor(f *fileHistory) {
 		}
 		var reachable []string
 		for _, other := range f.spans {
-			if other != s && other.isCertain(start, s.notBefore) && v.wasServing(other, start, s.from) {
+			// The write can be as late as s.from, so it may have followed a drop before then.
+			if other != s && other.isCertain(start, s.from) && v.wasServing(other, start, s.from) {
 				reachable = append(reachable, other.peer)
 			}
 		}

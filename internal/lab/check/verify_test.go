@@ -19,6 +19,8 @@ type script struct {
 	History
 	// copies maps a peer to the period in which its disk has the file, and gaps to a part of it in which it does not.
 	copies, gaps map[string][2]float64
+	// sampleOffsets maps a peer to the time of its first sample.
+	sampleOffsets map[string]float64
 }
 
 func convertSeconds(seconds float64) Time { return Time(seconds * float64(time.Second)) }
@@ -56,7 +58,7 @@ func newScript() *script {
 
 func (s *script) takeSamples() {
 	for peer := range s.Peers {
-		for at := 0.0; at < 100; at += 0.25 {
+		for at := s.sampleOffsets[peer]; at < 100; at += 0.25 {
 			sample := Sample{Peer: peer, Start: convertSeconds(at), End: convertSeconds(at + 0.01), IsFull: true}
 			if period, gap := s.copies[peer], s.gaps[peer]; period[0] < at && at < period[1] && (at < gap[0] || gap[1] < at) {
 				sample.Added = []FileKey{testFile}
@@ -95,6 +97,16 @@ func TestRules(t *testing.T) {
 		s.setCopies(22, 999, "p3")
 		s.setCopies(45, 999, "p4")
 		s.setCopies(10, dropTime, "p0")
+	}
+	// p0 loses its copy long after its return, and p4 receives one between the samples at 89.75 and 90 s.
+	copyNearDrop := func(s *script, dropTime float64) {
+		s.Settings.Spare = 2
+		s.addFault(faultKill, 20, 60, "p0")
+		s.addFault(faultKill, 88, 95, "p3")
+		s.setCopies(10, dropTime, "p0")
+		s.setCopies(22, 999, "p3")
+		s.setCopies(89.95, 999, "p4")
+		s.sampleOffsets = map[string]float64{"p0": 0.1}
 	}
 	fillWithOneGroup := func(s *script, peers ...string) {
 		replaceExpiredHolder(s, 999)
@@ -215,6 +227,17 @@ func TestRules(t *testing.T) {
 			s.setCopies(10, 84.9, "p1", "p2")
 			s.setCopies(22, 84.9, "p3")
 		}},
+		"FailedDeleteExcusesNoPowerLoss": {RuleAcknowledgement, func(s *script) {
+			s.addFault(faultPowerLoss, 20, 60, "p0")
+			s.setCopies(10, 59, "p0")
+			s.addFault(faultPowerLoss, 80, 85, "p1", "p2", "p3")
+			s.setCopies(10, 80.1, "p1", "p2")
+			s.setCopies(22, 80.1, "p3")
+			s.addOperation(MethodDelete, 65, http.StatusServiceUnavailable)
+			s.addOperation(MethodGet, 75, http.StatusOK)
+		}},
+		"CopyJustAfterDrop":    {"", func(s *script) { copyNearDrop(s, 89.9) }},
+		"CopyJustBeforeDrop":   {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
 		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
 		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
 		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
