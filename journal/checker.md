@@ -382,9 +382,21 @@ The rules [excuse](../docs/promises.md#what-the-rules-excuse) and count two open
 | A file stays over the copy limit. | It needs more than `spare` returned peers for three churn groups, or all its copies span fewer than three. | 668 files |
 | Uploading a stored file again keeps answering 503. | Its copies span fewer than three groups, and the limit leaves no room for more. It stays readable. | 1 file |
 
-## A false report on separate machines
+## False reports in the release check
 
 Seed 43001 at `1c29145` (spare 2, departure timeout 20 s, 1,889,114 requests) first gave 26 violations of `acknowledgement`. A rejoining peer dropped its copy at 251 s, as it
 restarted after a power loss. The rule accepts that as a drop only if three groups have copies that no power loss removed. Those copies vanished at 302 s, at the end of another
-power loss, but because a client had deleted the file at 298.5 s. A copy that outlived the drop and may have been deleted afterwards now counts as remaining.
+power loss, but because a client had deleted the file at 298.5 s. A copy that outlived the drop and vanished after an acknowledged delete now counts as remaining.
 `TestRules/DropBeforeDeleteDuringPowerLoss` has the case. The same history then had no violation.
+The first version of that change accepted any delete that may have applied. A review showed that a delete answered with 503 then hid a real loss
+(`FailedDeleteExcusesNoPowerLoss`). One gap remains: an unsynced copy on an expired peer passes as a drop once repair has restored three groups.
+
+Seed 44011 gave 25 violations of `floor`. A rejoining holder's copy was last sampled at 81.673 s, and the new copy appeared between 81.490 and 81.892 s. The rule
+counted a copy as reachable if it lasted until the start of that window. The volume's Raft log has the confirmed drop first, then another transfer, and then this one,
+and a volume runs one transfer at a time. A copy must now last until the window's end. The drop did cause the repair, which is a documented cost.
+
+Seen on separate machines without a violation at the usual recovery time, and not changed:
+
+- During a one-way partition, six reads took 6 to 8 s. In the four examined, only new repair copies were reachable, and a gateway repeats its lookup only after every cached holder fails.
+- After all peers lost power, uploads were refused for about 3.5 s after they linked again. The probable cause is that `accepting` is corrected only by the next ping.
+- After a one-way partition healed, one gateway counted 6 of 12 peers as online for 16 to 19 s. This was not diagnosed.
