@@ -82,7 +82,7 @@ func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
 	for peer := range v.peers {
 		hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
 			// A delete during a later power loss removes its copies as the peers restart.
-			isDeletedLater := other.until > s.notAfter && 
+			isDeletedLater := other.until > s.notAfter &&
 				slices.ContainsFunc(f.confirmedDeletes, func(i interval) bool { return i.overlaps(s.notAfter, other.notAfter) })
 			return other.peer == peer && other.isPossible(s.until, s.notAfter) && (isDeletedLater || !v.wasDestroyed(other, dropsUnsynced))
 		})
