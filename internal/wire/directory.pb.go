@@ -211,8 +211,10 @@ type Directory struct {
 	Credentials          []*Credential   `protobuf:"bytes,8,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	RevokedPeerIds       []uint64        `protobuf:"fixed64,9,rep,packed,name=revoked_peer_ids,json=revokedPeerIds,proto3" json:"revoked_peer_ids,omitempty"`
 	RevokedInvitationIds []uint64        `protobuf:"fixed64,10,rep,packed,name=revoked_invitation_ids,json=revokedInvitationIds,proto3" json:"revoked_invitation_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The catalog version that every coordinator implements. Zero stands for version 1. It never decreases.
+	CatalogVersion uint32 `protobuf:"varint,11,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -313,6 +315,13 @@ func (x *Directory) GetRevokedInvitationIds() []uint64 {
 		return x.RevokedInvitationIds
 	}
 	return nil
+}
+
+func (x *Directory) GetCatalogVersion() uint32 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
 }
 
 type GroupMembers struct {
@@ -865,7 +874,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xd0\x03\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xf9\x03\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -877,7 +886,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vcredentials\x18\b \x03(\v2\x19.holdfast.wire.CredentialR\vcredentials\x12(\n" +
 	"\x10revoked_peer_ids\x18\t \x03(\x06R\x0erevokedPeerIds\x124\n" +
 	"\x16revoked_invitation_ids\x18\n" +
-	" \x03(\x06R\x14revokedInvitationIds\"B\n" +
+	" \x03(\x06R\x14revokedInvitationIds\x12'\n" +
+	"\x0fcatalog_version\x18\v \x01(\rR\x0ecatalogVersion\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\"\\\n" +

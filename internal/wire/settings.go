@@ -82,6 +82,7 @@ func NewDirectory(coordinatorAddresses []string, settings *Settings, credential 
 	directory := &Directory{
 		Epoch:                1 + rand.Uint32N(MaxEpoch),
 		Version:              1,
+		CatalogVersion:       CurrentCatalogVersion,
 		Settings:             settings,
 		CoordinatorAddresses: coordinatorAddresses,
 		Credentials:          []*Credential{credential},
