@@ -35,6 +35,8 @@ var (
 	ErrTooLarge = errors.New("file too large")
 	// ErrReferenced means that a delete by hash found names that refer to the file.
 	ErrReferenced = errors.New("file is referenced")
+	// ErrDeletePending means that a delete is committed, but a gateway has not confirmed it and may still serve the file.
+	ErrDeletePending = errors.New("the file is deleted, but a gateway may still serve it")
 	// ErrOverloaded means that the gateway has no CPU time or spool space left for the request.
 	ErrOverloaded = errors.New("gateway overloaded")
 	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.
