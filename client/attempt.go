@@ -68,7 +68,8 @@ func (a *attempt) probeGateway() bool {
 	return true
 }
 
-// send returns a 2xx response, or an *Error for any other status. prepare may be nil.
+// send returns a 2xx response, or an *Error for any other status and for 202, which is no final result.
+// prepare may be nil.
 func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(a.ctx, method, a.gateway+path, nil)
 	if err != nil {
@@ -89,7 +90,7 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 		_ = response.Body.Close()
 		return nil, permanentError{fmt.Errorf("gateway %s redirected a %s to %s; use that URL for the gateway", a.gateway, method, final.URL.Redacted())}
 	}
-	if response.StatusCode/100 != 2 {
+	if response.StatusCode/100 != 2 || response.StatusCode == http.StatusAccepted {
 		defer response.Body.Close()
 		return nil, parseError(response)
 	}

@@ -141,7 +141,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			return permanent.error
 		}
 		if response, ok := errors.AsType[*Error](lastErr); ok {
-			if !errors.Is(response, ErrUnavailable) {
+			if !errors.Is(response, ErrUnavailable) && !errors.Is(response, ErrDeletePending) {
 				return response
 			}
 			lastResponse = response

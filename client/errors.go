@@ -22,6 +22,8 @@ var (
 	ErrDenied = errors.New("access denied")
 	// ErrReferenced means that names still refer to the file.
 	ErrReferenced = errors.New("file is referenced by names")
+	// ErrDeletePending means that a delete is committed, but a gateway has not confirmed it and may still serve the file.
+	ErrDeletePending = errors.New("delete pending")
 	// ErrConflict means that a name has other content than expected, or that a bucket is not empty.
 	ErrConflict = errors.New("conflict")
 	// ErrInvalidName means that a bucket name or a key is invalid.
@@ -50,6 +52,8 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e
 // Unwrap returns the package's error variable that corresponds to the status, or nil.
 func (e *Error) Unwrap() error {
 	switch e.StatusCode {
+	case http.StatusAccepted:
+		return ErrDeletePending
 	case http.StatusNotFound:
 		// A 404 of a wrong base URL says nothing about the file.
 		if e.Code == "not_found" || e.Code == "bucket_not_found" {

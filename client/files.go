@@ -152,7 +152,8 @@ func (c *Client) Stat(ctx context.Context, hash string) (File, error) {
 	return file, err
 }
 
-// Delete removes a file. Deleting an unknown file succeeds.
+// Delete removes a file. Deleting an unknown file succeeds. It fails with ErrDeletePending if a gateway has not
+// confirmed the delete after every attempt.
 func (c *Client) Delete(ctx context.Context, hash string) error {
 	path, err := makeFilePath(hash)
 	if err != nil {
