@@ -353,10 +353,12 @@ type ObjectRecord struct {
 	UploadId  string  `protobuf:"bytes,9,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	PartSizes []int64 `protobuf:"varint,10,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"`
 	// A part is the size bytes from offset in a file of file_size bytes.
-	Offset        int64 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
-	FileSize      int64 `protobuf:"varint,12,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offset   int64 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
+	FileSize int64 `protobuf:"varint,12,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	// With upload_id, identifies the request that completed the upload. Release 1 did not set it.
+	CompletionDigest []byte `protobuf:"bytes,13,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ObjectRecord) Reset() {
@@ -471,6 +473,13 @@ func (x *ObjectRecord) GetFileSize() int64 {
 		return x.FileSize
 	}
 	return 0
+}
+
+func (x *ObjectRecord) GetCompletionDigest() []byte {
+	if x != nil {
+		return x.CompletionDigest
+	}
+	return nil
 }
 
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
@@ -1836,7 +1845,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DELETING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\x94\x03\n" +
+	"\rSTATE_DELETED\x10\x03\"\xc1\x03\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1853,7 +1862,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"part_sizes\x18\n" +
 	" \x03(\x03R\tpartSizes\x12\x16\n" +
 	"\x06offset\x18\v \x01(\x03R\x06offset\x12\x1b\n" +
-	"\tfile_size\x18\f \x01(\x03R\bfileSize\"8\n" +
+	"\tfile_size\x18\f \x01(\x03R\bfileSize\x12+\n" +
+	"\x11completion_digest\x18\r \x01(\fR\x10completionDigest\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +

@@ -458,6 +458,130 @@ func (x *ShardWriteResult) GetChangeName() *NameResult {
 	return nil
 }
 
+// ProveRequest asks a peer for wire.ComputeProof of a range of its synced copy of exactly this generation. It fails
+// with CodeNotFound if the peer has no such copy, and with CodeCorrupt if any part of the copy is known to be damaged.
+type ProveRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	File     *FileEntry             `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset   int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// At most wire.PartSize.
+	Length int64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// Random, so that the peer cannot answer without the bytes.
+	Nonce         []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRequest) Reset() {
+	*x = ProveRequest{}
+	mi := &file_wire_upload_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRequest) ProtoMessage() {}
+
+func (x *ProveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_upload_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
+func (*ProveRequest) Descriptor() ([]byte, []int) {
+	return file_wire_upload_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProveRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *ProveRequest) GetFile() *FileEntry {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ProveRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ProveRequest) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *ProveRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+type ProveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse) Reset() {
+	*x = ProveResponse{}
+	mi := &file_wire_upload_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse) ProtoMessage() {}
+
+func (x *ProveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_upload_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
+func (*ProveResponse) Descriptor() ([]byte, []int) {
+	return file_wire_upload_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProveResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 var File_wire_upload_proto protoreflect.FileDescriptor
 
 const file_wire_upload_proto_rawDesc = "" +
@@ -491,7 +615,15 @@ const file_wire_upload_proto_rawDesc = "" +
 	"\fbegin_upload\x18\x02 \x01(\v2\".holdfast.wire.BeginUploadResponseR\vbeginUpload\x12H\n" +
 	"\rcommit_upload\x18\x03 \x01(\v2#.holdfast.wire.CommitUploadResponseR\fcommitUpload\x12:\n" +
 	"\vchange_name\x18\x04 \x01(\v2\x19.holdfast.wire.NameResultR\n" +
-	"changeNameB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"changeName\"\x9f\x01\n" +
+	"\fProveRequest\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12,\n" +
+	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\"'\n" +
+	"\rProveResponse\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digestB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_upload_proto_rawDescOnce sync.Once
@@ -505,7 +637,7 @@ func file_wire_upload_proto_rawDescGZIP() []byte {
 	return file_wire_upload_proto_rawDescData
 }
 
-var file_wire_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_upload_proto_goTypes = []any{
 	(*ItemStatus)(nil),           // 0: holdfast.wire.ItemStatus
 	(*AppendFilesRequest)(nil),   // 1: holdfast.wire.AppendFilesRequest
@@ -514,31 +646,34 @@ var file_wire_upload_proto_goTypes = []any{
 	(*ShardWrite)(nil),           // 4: holdfast.wire.ShardWrite
 	(*WriteBatchResponse)(nil),   // 5: holdfast.wire.WriteBatchResponse
 	(*ShardWriteResult)(nil),     // 6: holdfast.wire.ShardWriteResult
-	(*FileEntry)(nil),            // 7: holdfast.wire.FileEntry
-	(*BeginUploadRequest)(nil),   // 8: holdfast.wire.BeginUploadRequest
-	(*CommitUploadRequest)(nil),  // 9: holdfast.wire.CommitUploadRequest
-	(*ChangeName)(nil),           // 10: holdfast.wire.ChangeName
-	(*BeginUploadResponse)(nil),  // 11: holdfast.wire.BeginUploadResponse
-	(*CommitUploadResponse)(nil), // 12: holdfast.wire.CommitUploadResponse
-	(*NameResult)(nil),           // 13: holdfast.wire.NameResult
+	(*ProveRequest)(nil),         // 7: holdfast.wire.ProveRequest
+	(*ProveResponse)(nil),        // 8: holdfast.wire.ProveResponse
+	(*FileEntry)(nil),            // 9: holdfast.wire.FileEntry
+	(*BeginUploadRequest)(nil),   // 10: holdfast.wire.BeginUploadRequest
+	(*CommitUploadRequest)(nil),  // 11: holdfast.wire.CommitUploadRequest
+	(*ChangeName)(nil),           // 12: holdfast.wire.ChangeName
+	(*BeginUploadResponse)(nil),  // 13: holdfast.wire.BeginUploadResponse
+	(*CommitUploadResponse)(nil), // 14: holdfast.wire.CommitUploadResponse
+	(*NameResult)(nil),           // 15: holdfast.wire.NameResult
 }
 var file_wire_upload_proto_depIdxs = []int32{
-	7,  // 0: holdfast.wire.AppendFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	9,  // 0: holdfast.wire.AppendFilesRequest.files:type_name -> holdfast.wire.FileEntry
 	0,  // 1: holdfast.wire.AppendFilesResponse.statuses:type_name -> holdfast.wire.ItemStatus
 	4,  // 2: holdfast.wire.WriteBatchRequest.writes:type_name -> holdfast.wire.ShardWrite
-	8,  // 3: holdfast.wire.ShardWrite.begin_upload:type_name -> holdfast.wire.BeginUploadRequest
-	9,  // 4: holdfast.wire.ShardWrite.commit_upload:type_name -> holdfast.wire.CommitUploadRequest
-	10, // 5: holdfast.wire.ShardWrite.change_name:type_name -> holdfast.wire.ChangeName
+	10, // 3: holdfast.wire.ShardWrite.begin_upload:type_name -> holdfast.wire.BeginUploadRequest
+	11, // 4: holdfast.wire.ShardWrite.commit_upload:type_name -> holdfast.wire.CommitUploadRequest
+	12, // 5: holdfast.wire.ShardWrite.change_name:type_name -> holdfast.wire.ChangeName
 	6,  // 6: holdfast.wire.WriteBatchResponse.results:type_name -> holdfast.wire.ShardWriteResult
 	0,  // 7: holdfast.wire.ShardWriteResult.status:type_name -> holdfast.wire.ItemStatus
-	11, // 8: holdfast.wire.ShardWriteResult.begin_upload:type_name -> holdfast.wire.BeginUploadResponse
-	12, // 9: holdfast.wire.ShardWriteResult.commit_upload:type_name -> holdfast.wire.CommitUploadResponse
-	13, // 10: holdfast.wire.ShardWriteResult.change_name:type_name -> holdfast.wire.NameResult
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 8: holdfast.wire.ShardWriteResult.begin_upload:type_name -> holdfast.wire.BeginUploadResponse
+	14, // 9: holdfast.wire.ShardWriteResult.commit_upload:type_name -> holdfast.wire.CommitUploadResponse
+	15, // 10: holdfast.wire.ShardWriteResult.change_name:type_name -> holdfast.wire.NameResult
+	9,  // 11: holdfast.wire.ProveRequest.file:type_name -> holdfast.wire.FileEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_upload_proto_init() }
@@ -560,7 +695,7 @@ func file_wire_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_upload_proto_rawDesc), len(file_wire_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
