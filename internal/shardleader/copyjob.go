@@ -68,7 +68,7 @@ func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles 
 func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
-		volume := l.Shard.GetVolume(job.volumeID)
+		volume := l.getVolume(job.volumeID)
 		remaining := job.files.Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
 		if remaining.IsEmpty() {
 			return firstFailure

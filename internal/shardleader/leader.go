@@ -53,6 +53,8 @@ type Config struct {
 	Network  Network
 	Settings *wire.Settings
 	Logger   *slog.Logger
+	// HasCatalogVersion reports whether every replica implements a catalog version. nil means the current version.
+	HasCatalogVersion func(version uint32) bool
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -87,6 +89,9 @@ type Leader struct {
 
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
 func New(config Config) *Leader {
+	if config.HasCatalogVersion == nil {
+		config.HasCatalogVersion = func(version uint32) bool { return version <= wire.CurrentCatalogVersion }
+	}
 	l := &Leader{
 		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
@@ -119,6 +124,14 @@ func (l *Leader) plan(visit func(*roster.Table)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.Roster.Read(visit)
+}
+
+// getVolume returns the current version of a volume. One whose records were purged has no files and no holders.
+func (l *Leader) getVolume(volumeID uint64) *catalog.Volume {
+	if volume := l.Shard.GetVolume(volumeID); volume != nil {
+		return volume
+	}
+	return &catalog.Volume{ID: volumeID}
 }
 
 func (l *Leader) changeHolder(ctx context.Context, volume *catalog.Volume, placement uint32, change catalogpb.ChangeHolder_Change) error {

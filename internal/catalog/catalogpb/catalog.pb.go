@@ -83,26 +83,33 @@ const (
 	ChangeHolder_CHANGE_UNSPECIFIED ChangeHolder_Change = 0
 	ChangeHolder_CHANGE_ACTIVATE    ChangeHolder_Change = 1
 	ChangeHolder_CHANGE_EXPIRE      ChangeHolder_Change = 2
+	// Proposed only by release 1.
 	ChangeHolder_CHANGE_READMIT     ChangeHolder_Change = 3
 	ChangeHolder_CHANGE_BEGIN_DROP  ChangeHolder_Change = 4
 	ChangeHolder_CHANGE_FINISH_DROP ChangeHolder_Change = 5
 	ChangeHolder_CHANGE_FENCE       ChangeHolder_Change = 6
 	ChangeHolder_CHANGE_FORGET      ChangeHolder_Change = 7
 	ChangeHolder_CHANGE_CANCEL_DROP ChangeHolder_Change = 8
+	// An expired holder takes a slot for each copy that it may have, free or not. It needs catalog version 2.
+	ChangeHolder_CHANGE_REJOIN ChangeHolder_Change = 9
+	// An active holder takes a slot of each file that has a free one. It needs catalog version 2.
+	ChangeHolder_CHANGE_RESERVE ChangeHolder_Change = 10
 )
 
 // Enum value maps for ChangeHolder_Change.
 var (
 	ChangeHolder_Change_name = map[int32]string{
-		0: "CHANGE_UNSPECIFIED",
-		1: "CHANGE_ACTIVATE",
-		2: "CHANGE_EXPIRE",
-		3: "CHANGE_READMIT",
-		4: "CHANGE_BEGIN_DROP",
-		5: "CHANGE_FINISH_DROP",
-		6: "CHANGE_FENCE",
-		7: "CHANGE_FORGET",
-		8: "CHANGE_CANCEL_DROP",
+		0:  "CHANGE_UNSPECIFIED",
+		1:  "CHANGE_ACTIVATE",
+		2:  "CHANGE_EXPIRE",
+		3:  "CHANGE_READMIT",
+		4:  "CHANGE_BEGIN_DROP",
+		5:  "CHANGE_FINISH_DROP",
+		6:  "CHANGE_FENCE",
+		7:  "CHANGE_FORGET",
+		8:  "CHANGE_CANCEL_DROP",
+		9:  "CHANGE_REJOIN",
+		10: "CHANGE_RESERVE",
 	}
 	ChangeHolder_Change_value = map[string]int32{
 		"CHANGE_UNSPECIFIED": 0,
@@ -114,6 +121,8 @@ var (
 		"CHANGE_FENCE":       6,
 		"CHANGE_FORGET":      7,
 		"CHANGE_CANCEL_DROP": 8,
+		"CHANGE_REJOIN":      9,
+		"CHANGE_RESERVE":     10,
 	}
 )
 
@@ -390,6 +399,7 @@ type VolumeRecord struct {
 	LiveBytes      int64                  `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	Holders        []*HolderRecord        `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
 	FileBytes      int64                  `protobuf:"varint,8,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	Purged         []byte                 `protobuf:"bytes,9,opt,name=purged,proto3" json:"purged,omitempty"`
 	Unknown        []byte                 `protobuf:"bytes,40,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	Inherited      []byte                 `protobuf:"bytes,41,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -482,6 +492,13 @@ func (x *VolumeRecord) GetFileBytes() int64 {
 	return 0
 }
 
+func (x *VolumeRecord) GetPurged() []byte {
+	if x != nil {
+		return x.Purged
+	}
+	return nil
+}
+
 func (x *VolumeRecord) GetUnknown() []byte {
 	if x != nil {
 		return x.Unknown
@@ -506,6 +523,7 @@ type HolderRecord struct {
 	Owed          []byte                 `protobuf:"bytes,6,opt,name=owed,proto3" json:"owed,omitempty"`
 	Corrupt       []byte                 `protobuf:"bytes,7,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
 	Unremoved     []byte                 `protobuf:"bytes,8,opt,name=unremoved,proto3" json:"unremoved,omitempty"`
+	Unreserved    []byte                 `protobuf:"bytes,9,opt,name=unreserved,proto3" json:"unreserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +614,13 @@ func (x *HolderRecord) GetUnremoved() []byte {
 	return nil
 }
 
+func (x *HolderRecord) GetUnreserved() []byte {
+	if x != nil {
+		return x.Unreserved
+	}
+	return nil
+}
+
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -610,6 +635,8 @@ type ShardCommand struct {
 	//	*ShardCommand_RecoverVolume
 	//	*ShardCommand_Name
 	//	*ShardCommand_Batch
+	//	*ShardCommand_EvictCopies
+	//	*ShardCommand_PurgeRecords
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -742,6 +769,24 @@ func (x *ShardCommand) GetBatch() *CommandBatch {
 	return nil
 }
 
+func (x *ShardCommand) GetEvictCopies() *EvictCopies {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_EvictCopies); ok {
+			return x.EvictCopies
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetPurgeRecords() *PurgeRecords {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_PurgeRecords); ok {
+			return x.PurgeRecords
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -786,6 +831,15 @@ type ShardCommand_Batch struct {
 	Batch *CommandBatch `protobuf:"bytes,8,opt,name=batch,proto3,oneof"`
 }
 
+type ShardCommand_EvictCopies struct {
+	// These two need catalog version 2.
+	EvictCopies *EvictCopies `protobuf:"bytes,9,opt,name=evict_copies,json=evictCopies,proto3,oneof"`
+}
+
+type ShardCommand_PurgeRecords struct {
+	PurgeRecords *PurgeRecords `protobuf:"bytes,10,opt,name=purge_records,json=purgeRecords,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -805,6 +859,10 @@ func (*ShardCommand_RecoverVolume) isShardCommand_Command() {}
 func (*ShardCommand_Name) isShardCommand_Command() {}
 
 func (*ShardCommand_Batch) isShardCommand_Command() {}
+
+func (*ShardCommand_EvictCopies) isShardCommand_Command() {}
+
+func (*ShardCommand_PurgeRecords) isShardCommand_Command() {}
 
 // CommandBatch applies commands in order. Each is accepted or rejected by itself.
 type CommandBatch struct {
@@ -1119,11 +1177,14 @@ func (x *RemoveReference) GetExpected() *wire.FileVersion {
 	return nil
 }
 
+// AddHolder gives a peer a slot of each file that has a free one.
 type AddHolder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	PeerId        uint64                 `protobuf:"fixed64,2,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
-	Staged        bool                   `protobuf:"varint,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	PeerId   uint64                 `protobuf:"fixed64,2,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	Staged   bool                   `protobuf:"varint,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	// The command is rejected unless one of these generations has a free slot. Empty means the next generation.
+	Generations   []byte `protobuf:"bytes,4,opt,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1238,13 @@ func (x *AddHolder) GetStaged() bool {
 		return x.Staged
 	}
 	return false
+}
+
+func (x *AddHolder) GetGenerations() []byte {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
 }
 
 type ChangeHolder struct {
@@ -1248,6 +1316,184 @@ func (x *ChangeHolder) GetExpectedVersion() uint64 {
 	return 0
 }
 
+// EvictCopies orders a holder to remove those of the generations that have more than slot_count slots, not counting
+// the slots of copies that are already being removed. A slot is free once the holder has confirmed the order.
+type EvictCopies struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId    uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Placement   uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	Generations []byte                 `protobuf:"bytes,3,opt,name=generations,proto3" json:"generations,omitempty"`
+	SlotCount   uint32                 `protobuf:"varint,4,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// Another holder, from which the live generations were read back.
+	VerifiedPeerId uint64 `protobuf:"fixed64,5,opt,name=verified_peer_id,json=verifiedPeerId,proto3" json:"verified_peer_id,omitempty"`
+	// Holders that do not confirm their removals, and whose slots therefore count.
+	UnresponsivePeerIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unresponsive_peer_ids,json=unresponsivePeerIds,proto3" json:"unresponsive_peer_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *EvictCopies) Reset() {
+	*x = EvictCopies{}
+	mi := &file_catalog_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvictCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvictCopies) ProtoMessage() {}
+
+func (x *EvictCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
+func (*EvictCopies) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EvictCopies) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *EvictCopies) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
+}
+
+func (x *EvictCopies) GetGenerations() []byte {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *EvictCopies) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *EvictCopies) GetVerifiedPeerId() uint64 {
+	if x != nil {
+		return x.VerifiedPeerId
+	}
+	return 0
+}
+
+func (x *EvictCopies) GetUnresponsivePeerIds() []uint64 {
+	if x != nil {
+		return x.UnresponsivePeerIds
+	}
+	return nil
+}
+
+// PurgeRecords deletes the records of dead generations whose removal is confirmed, and then an empty volume's own.
+type PurgeRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRecords) Reset() {
+	*x = PurgeRecords{}
+	mi := &file_catalog_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRecords) ProtoMessage() {}
+
+func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
+func (*PurgeRecords) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PurgeRecords) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+// PurgedVolumes is a seqset.Set of volume IDs.
+type PurgedVolumes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeIds     []byte                 `protobuf:"bytes,1,opt,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgedVolumes) Reset() {
+	*x = PurgedVolumes{}
+	mi := &file_catalog_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgedVolumes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgedVolumes) ProtoMessage() {}
+
+func (x *PurgedVolumes) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgedVolumes.ProtoReflect.Descriptor instead.
+func (*PurgedVolumes) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PurgedVolumes) GetVolumeIds() []byte {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
 type UpdateCopies struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Updates         []*CopyUpdate          `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
@@ -1259,7 +1505,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1517,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1530,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1325,7 +1571,7 @@ type CopyUpdate struct {
 	Removed []byte `protobuf:"bytes,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Initial copies that will not be delivered.
 	Cancelled []byte `protobuf:"bytes,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	// Surplus copies that an expired holder is to remove. It applies to no other holder.
+	// Surplus copies that an expired holder is to remove. It applies to no other holder. Proposed only by release 1.
 	Evicted       []byte `protobuf:"bytes,10,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1333,7 +1579,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1591,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1604,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -1445,7 +1691,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1703,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1716,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -1515,6 +1761,7 @@ type RootCommand struct {
 	//	*RootCommand_UpdateDirectory
 	//	*RootCommand_ImportHistory
 	//	*RootCommand_RecordHistory
+	//	*RootCommand_RaiseCatalogVersion
 	Command       isRootCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1522,7 +1769,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1781,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1794,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -1584,6 +1831,15 @@ func (x *RootCommand) GetRecordHistory() *RecordHistory {
 	return nil
 }
 
+func (x *RootCommand) GetRaiseCatalogVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*RootCommand_RaiseCatalogVersion); ok {
+			return x.RaiseCatalogVersion
+		}
+	}
+	return 0
+}
+
 type isRootCommand_Command interface {
 	isRootCommand_Command()
 }
@@ -1600,11 +1856,18 @@ type RootCommand_RecordHistory struct {
 	RecordHistory *RecordHistory `protobuf:"bytes,3,opt,name=record_history,json=recordHistory,proto3,oneof"`
 }
 
+type RootCommand_RaiseCatalogVersion struct {
+	// The directory's new catalog version. Release 1 does not know this command, so its replicas stop here.
+	RaiseCatalogVersion uint32 `protobuf:"varint,4,opt,name=raise_catalog_version,json=raiseCatalogVersion,proto3,oneof"`
+}
+
 func (*RootCommand_UpdateDirectory) isRootCommand_Command() {}
 
 func (*RootCommand_ImportHistory) isRootCommand_Command() {}
 
 func (*RootCommand_RecordHistory) isRootCommand_Command() {}
+
+func (*RootCommand_RaiseCatalogVersion) isRootCommand_Command() {}
 
 type RecordHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1616,7 +1879,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1891,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1904,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -1694,7 +1957,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xd6\x02\n" +
+	"\rSTATE_DELETED\x10\x03\"\xee\x02\n" +
 	"\fVolumeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12%\n" +
@@ -1705,9 +1968,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"live_bytes\x18\x06 \x01(\x03R\tliveBytes\x128\n" +
 	"\aholders\x18\a \x03(\v2\x1e.holdfast.catalog.HolderRecordR\aholders\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x18\n" +
+	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
+	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinherited\"\xdd\x01\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\"\xfd\x01\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -1716,7 +1980,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\x12\n" +
 	"\x04owed\x18\x06 \x01(\fR\x04owed\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x1c\n" +
-	"\tunremoved\x18\b \x01(\fR\tunremoved\"\xbc\x05\n" +
+	"\tunremoved\x18\b \x01(\fR\tunremoved\x12\x1e\n" +
+	"\n" +
+	"unreserved\x18\t \x01(\fR\n" +
+	"unreserved\"\xc7\x06\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -1728,7 +1995,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x12L\n" +
 	"\x0erecover_volume\x18( \x01(\v2#.holdfast.wire.RecoverVolumeRequestH\x00R\rrecoverVolume\x120\n" +
 	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04name\x126\n" +
-	"\x05batch\x18\b \x01(\v2\x1e.holdfast.catalog.CommandBatchH\x00R\x05batchB\t\n" +
+	"\x05batch\x18\b \x01(\v2\x1e.holdfast.catalog.CommandBatchH\x00R\x05batch\x12B\n" +
+	"\fevict_copies\x18\t \x01(\v2\x1d.holdfast.catalog.EvictCopiesH\x00R\vevictCopies\x12E\n" +
+	"\rpurge_records\x18\n" +
+	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecordsB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x7f\n" +
@@ -1755,16 +2025,17 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0fRemoveReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x126\n" +
-	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"Y\n" +
+	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"{\n" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
-	"\x06staged\x18\x03 \x01(\bR\x06staged\"\xfe\x02\n" +
+	"\x06staged\x18\x03 \x01(\bR\x06staged\x12 \n" +
+	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\xa5\x03\n" +
 	"\fChangeHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12=\n" +
 	"\x06change\x18\x03 \x01(\x0e2%.holdfast.catalog.ChangeHolder.ChangeR\x06change\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xc8\x01\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xef\x01\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_ACTIVATE\x10\x01\x12\x11\n" +
@@ -1774,7 +2045,23 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x12CHANGE_FINISH_DROP\x10\x05\x12\x10\n" +
 	"\fCHANGE_FENCE\x10\x06\x12\x11\n" +
 	"\rCHANGE_FORGET\x10\a\x12\x16\n" +
-	"\x12CHANGE_CANCEL_DROP\x10\b\"\x94\x01\n" +
+	"\x12CHANGE_CANCEL_DROP\x10\b\x12\x11\n" +
+	"\rCHANGE_REJOIN\x10\t\x12\x12\n" +
+	"\x0eCHANGE_RESERVE\x10\n" +
+	"\"\xe7\x01\n" +
+	"\vEvictCopies\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
+	"\vgenerations\x18\x03 \x01(\fR\vgenerations\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x04 \x01(\rR\tslotCount\x12(\n" +
+	"\x10verified_peer_id\x18\x05 \x01(\x06R\x0everifiedPeerId\x122\n" +
+	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\"+\n" +
+	"\fPurgeRecords\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\".\n" +
+	"\rPurgedVolumes\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x01 \x01(\fR\tvolumeIds\"\x94\x01\n" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
@@ -1797,11 +2084,12 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
 	"\x13last_observation_ms\x18\x03 \x01(\x03R\x11lastObservationMs\x12+\n" +
 	"\x11observation_count\x18\x04 \x01(\x04R\x10observationCount\x12(\n" +
-	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\"\x84\x02\n" +
+	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\"\xba\x02\n" +
 	"\vRootCommand\x12R\n" +
 	"\x10update_directory\x18\x01 \x01(\v2%.holdfast.wire.UpdateDirectoryRequestH\x00R\x0fupdateDirectory\x12L\n" +
 	"\x0eimport_history\x18\x02 \x01(\v2#.holdfast.wire.ImportHistoryRequestH\x00R\rimportHistory\x12H\n" +
-	"\x0erecord_history\x18\x03 \x01(\v2\x1f.holdfast.catalog.RecordHistoryH\x00R\rrecordHistoryB\t\n" +
+	"\x0erecord_history\x18\x03 \x01(\v2\x1f.holdfast.catalog.RecordHistoryH\x00R\rrecordHistory\x124\n" +
+	"\x15raise_catalog_version\x18\x04 \x01(\rH\x00R\x13raiseCatalogVersionB\t\n" +
 	"\acommand\"x\n" +
 	"\rRecordHistory\x12'\n" +
 	"\x0fhistory_version\x18\x01 \x01(\x04R\x0ehistoryVersion\x12>\n" +
@@ -1820,7 +2108,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
@@ -1836,17 +2124,20 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RemoveReference)(nil),             // 11: holdfast.catalog.RemoveReference
 	(*AddHolder)(nil),                   // 12: holdfast.catalog.AddHolder
 	(*ChangeHolder)(nil),                // 13: holdfast.catalog.ChangeHolder
-	(*UpdateCopies)(nil),                // 14: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 15: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 16: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 17: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 18: holdfast.catalog.RecordHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 19: holdfast.wire.RecoverVolumeRequest
-	(*wire.NameCommand)(nil),            // 20: holdfast.wire.NameCommand
-	(*wire.FileVersion)(nil),            // 21: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 22: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 23: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 24: holdfast.wire.Observation
+	(*EvictCopies)(nil),                 // 14: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                // 15: holdfast.catalog.PurgeRecords
+	(*PurgedVolumes)(nil),               // 16: holdfast.catalog.PurgedVolumes
+	(*UpdateCopies)(nil),                // 17: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 18: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 19: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 20: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 22: holdfast.wire.RecoverVolumeRequest
+	(*wire.NameCommand)(nil),            // 23: holdfast.wire.NameCommand
+	(*wire.FileVersion)(nil),            // 24: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 25: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 26: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 27: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
@@ -1857,23 +2148,25 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	11, // 5: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
 	12, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
 	13, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	14, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	19, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	20, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	17, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	22, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	23, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
 	7,  // 11: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	6,  // 12: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	21, // 13: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 14: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	15, // 15: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 16: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	23, // 17: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	18, // 18: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	24, // 19: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 12: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	15, // 13: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	6,  // 14: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	24, // 15: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 16: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 17: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	25, // 18: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	26, // 19: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 20: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	27, // 21: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -1892,11 +2185,14 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_RecoverVolume)(nil),
 		(*ShardCommand_Name)(nil),
 		(*ShardCommand_Batch)(nil),
+		(*ShardCommand_EvictCopies)(nil),
+		(*ShardCommand_PurgeRecords)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[15].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[18].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
+		(*RootCommand_RaiseCatalogVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1904,7 +2200,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
