@@ -35,9 +35,14 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 	} else if !bytes.Equal(request.PublicKey, getPublicKey(link.GetConn(ctx))) {
 		return nil, link.Errorf(link.CodeDenied, "public_key %x differs from that of the certificate to renew", request.PublicKey)
 	}
+	// The confirmation is read first, so that it applies to the settings. An old directory may lack revocations.
+	isConfirmed := p.hub.config.IsDirectoryConfirmed == nil || p.hub.config.IsDirectoryConfirmed()
 	settings, err := p.hub.waitForSettings(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if !isConfirmed {
+		return nil, link.Errorf(link.CodeUnavailable, "gateway %s has not confirmed that its directory is current", p.hub.config.AdvertiseAddress)
 	}
 	if err := settings.checkRevocation(peerID, invitationID); err != nil {
 		return nil, err

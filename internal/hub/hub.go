@@ -34,6 +34,8 @@ type Config struct {
 	ServerMux *link.Mux
 	// PeerSendDelay is link.Options.SendDelay for the links of peers.
 	PeerSendDelay time.Duration
+	// IsDirectoryConfirmed reports whether the directory is known not to come from an old disk. nil means that it is.
+	IsDirectoryConfirmed func() bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
