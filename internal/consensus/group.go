@@ -67,6 +67,7 @@ type Group struct {
 
 	statusMutex sync.Mutex
 	status      Status
+	isConfirmed atomic.Bool
 
 	queueMutex                 sync.Mutex
 	queuedProposals            []*request
@@ -140,6 +141,10 @@ func (g *Group) GetStatus() Status {
 	status.Voters, status.Learners = slices.Clone(status.Voters), slices.Clone(status.Learners)
 	return status
 }
+
+// IsConfirmed reports whether the published state includes every command that was committed before this process started.
+// Until then the state may be that of an old disk. Once true, it stays true.
+func (g *Group) IsConfirmed() bool { return g.isConfirmed.Load() }
 
 // Propose replicates command and returns the result of applying it. The caller must not modify command afterwards.
 //

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -25,6 +26,8 @@ type leadership struct {
 	// unconfirmedReads wait for the one outstanding round of heartbeats, and confirmedReads for their index to be applied.
 	unconfirmedReads []*request
 	confirmedReads   []requestBatch
+	// readRound counts the batches of unconfirmedReads, so that a late answer for one cannot confirm the next.
+	readRound uint64
 
 	// commitHistory has the commit index at the latest heartbeats, oldest first.
 	commitHistory    [maxLagHeartbeats]uint64
@@ -96,7 +99,8 @@ func (r *replica) submitRequests() {
 	}
 	if r.leadership.unconfirmedReads == nil {
 		if r.leadership.unconfirmedReads = r.takeRequests(&r.queuedReads); r.leadership.unconfirmedReads != nil {
-			r.node.ReadIndex(binary.AppendUvarint(nil, r.leadership.term))
+			r.leadership.readRound++
+			r.requestReadIndex()
 		}
 	}
 	// A proposal could not be synced before the running write ends, so waiting for that batches at little cost.
@@ -145,9 +149,21 @@ func (r *replica) finishProposals(index uint64, results []any) {
 	r.leadership.proposals = proposals[1:]
 }
 
+func (l *leadership) encodeReadContext() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, l.term), l.readRound)
+}
+
+// requestReadIndex asks Raft to confirm the unconfirmed reads, if there are any. It is repeated at every heartbeat,
+// because Raft may never answer a request: it does not when the last other voter is removed meanwhile.
+func (r *replica) requestReadIndex() {
+	if r.leadership != nil && r.leadership.unconfirmedReads != nil {
+		r.node.ReadIndex(r.leadership.encodeReadContext())
+	}
+}
+
 func (r *replica) handleReadStates(states []raft.ReadState) {
 	for _, state := range states {
-		if term, _ := binary.Uvarint(state.RequestCtx); r.leadership != nil && term == r.leadership.term {
+		if r.leadership != nil && bytes.Equal(state.RequestCtx, r.leadership.encodeReadContext()) {
 			r.leadership.confirmedReads = append(r.leadership.confirmedReads, requestBatch{state.Index, r.leadership.unconfirmedReads})
 			r.leadership.unconfirmedReads = nil
 			r.finishReads()

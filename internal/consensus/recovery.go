@@ -32,6 +32,8 @@ type recovery struct {
 	nextSurveyTime  time.Time
 	nextWarningTime time.Time
 	completionTick  uint64
+	// completionEntry is the end of the log when isComplete was set.
+	completionEntry entryID
 }
 
 // isLogSufficient reports whether a log that ends at last has every commit that this replica may have contributed to.
@@ -145,7 +147,7 @@ func (r *replica) completeRecoveryIfCaughtUp() {
 	if state.isComplete || r.log.applied.index == 0 || !state.isLogSufficient(r.log.last) {
 		return
 	}
-	state.isComplete, state.completionTick = true, r.tickCount
+	state.isComplete, state.completionTick, state.completionEntry = true, r.tickCount, r.log.last
 	r.logger.Info("replica recovered", "term", r.getTerm(), "last_index", r.log.last.index)
 	r.campaignAtStart()
 }

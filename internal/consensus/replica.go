@@ -61,7 +61,7 @@ func newReplica(group *Group, trustDisk bool) (*replica, error) {
 	r := &replica{
 		Group: group, address: address, memberID: computeMemberID(address), incarnation: rand.Uint64() | 1, log: log,
 		contacts: map[uint64]*contact{}, outgoingSnapshots: map[uint64]bool{},
-		recovery: recovery{isSurveyed: trustDisk, isComplete: trustDisk},
+		recovery: recovery{isSurveyed: trustDisk, isComplete: trustDisk, completionEntry: log.last},
 	}
 	r.refreshContacts()
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -161,6 +161,7 @@ func (r *replica) handleTick() {
 	r.startSurveyIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
 		r.campaignAtStart()
+		r.requestReadIndex()
 		r.reconcileMembership()
 		r.compactLog()
 		r.expireStagedSnapshot()
@@ -236,6 +237,9 @@ func (r *replica) publishStatus() {
 		AppliedIndex: r.log.applied.index,
 		Voters:       r.log.membership.GetVoters(),
 		Learners:     r.log.membership.GetLearners(),
+	}
+	if r.recovery.isComplete && status.HasState && !r.log.applied.isBefore(r.recovery.completionEntry) {
+		r.isConfirmed.Store(true)
 	}
 	r.statusMutex.Lock()
 	r.status = status
