@@ -2,7 +2,10 @@ package shardleader
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,12 +20,68 @@ import (
 // mockBatchTime is the real time for which the mock gateway works on one batch.
 const mockBatchTime = 120 * time.Millisecond
 
-// mockPack is one volume on a mock peer's disk.
+type generationKey struct{ volumeID, generation uint64 }
+
+// mockPack is one volume on a mock peer's disk, with the fences of the peer protocol.
 type mockPack struct {
-	files, staged, removed seqset.Set
-	droppedPlacement       uint32
-	// evictedPlacements maps a generation to the highest placement that removed it as a surplus copy.
-	evictedPlacements map[uint64]uint32
+	files, removed seqset.Set
+	// staged is keyed by placement.
+	staged map[uint32]seqset.Set
+	// placement is the highest one that has written or activated since the last drop.
+	placement, droppedPlacement uint32
+	// Both map a generation to the highest placement that wrote it, or that removed it as a surplus copy.
+	writerPlacements, evictedPlacements map[uint64]uint32
+}
+
+func newMockPack() *mockPack {
+	return &mockPack{staged: map[uint32]seqset.Set{}, writerPlacements: map[uint64]uint32{}, evictedPlacements: map[uint64]uint32{}}
+}
+
+func (p *mockPack) isFenced(placement uint32, generation uint64) bool {
+	return placement <= max(p.droppedPlacement, p.evictedPlacements[generation]) || p.removed.Contains(generation)
+}
+
+// writeFile reports whether a generation was stored. It replaces the lower ones among its file's generations.
+func (p *mockPack) writeFile(placement uint32, generation uint64, fileGenerations seqset.Set) bool {
+	higher := fileGenerations.Subtract(seqset.Range(0, generation+1))
+	if p.isFenced(placement, generation) || !p.files.Intersect(higher).IsEmpty() {
+		return false
+	}
+	p.removeGenerations(fileGenerations.Intersect(seqset.Range(0, generation)))
+	p.files, p.placement = p.files.Union(seqset.Of(generation)), max(p.placement, placement)
+	p.writerPlacements[generation] = max(p.writerPlacements[generation], placement)
+	return true
+}
+
+// removeFile removes a file's generations up to the given one. If surplusPlacement is not 0, a higher placement keeps
+// its copy of that generation, and may write it again.
+func (p *mockPack) removeFile(surplusPlacement uint32, generation uint64, fileGenerations seqset.Set) {
+	p.removeGenerations(fileGenerations.Intersect(seqset.Range(0, generation)))
+	switch {
+	case surplusPlacement == 0:
+		p.removeGenerations(seqset.Of(generation))
+	case p.writerPlacements[generation] <= surplusPlacement:
+		p.files = p.files.Subtract(seqset.Of(generation))
+		p.evictedPlacements[generation] = max(p.evictedPlacements[generation], surplusPlacement)
+	}
+}
+
+func (p *mockPack) removeGenerations(generations seqset.Set) {
+	p.files, p.removed = p.files.Subtract(generations), p.removed.Union(generations)
+}
+
+func (p *mockPack) dropPlacement(placement uint32, expectedAbsent seqset.Set) error {
+	switch {
+	case p.placement > placement:
+		return link.Errorf(link.CodeFenced, "placement is %d; the volume has placement %d", placement, p.placement)
+	case placement <= p.droppedPlacement:
+		return nil
+	case !p.files.Intersect(expectedAbsent).IsEmpty():
+		return link.Errorf(link.CodeConflict, "the volume has a copy of a generation in expected_absent")
+	}
+	p.files, p.placement, p.droppedPlacement = "", 0, placement
+	maps.DeleteFunc(p.staged, func(stagedPlacement uint32, _ seqset.Set) bool { return stagedPlacement <= placement })
+	return nil
 }
 
 // mockPeer is a peer's disk and connection. The fields are guarded by mockNetwork.mutex.
@@ -37,6 +96,10 @@ type mockPeer struct {
 	readCode                     link.Code
 	claims                       map[uint64]seqset.Set
 	refusesOrders, refusesWrites bool
+	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and obeys orders.
+	hidesCopies bool
+	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
+	keepsClaims bool
 	// blockedMethods are never answered. blocksCopies does the same to batches whose first source is this peer.
 	blockedMethods []uint16
 	blocksCopies   bool
@@ -46,10 +109,34 @@ type mockPeer struct {
 
 func (p *mockPeer) getPack(volumeID uint64) *mockPack {
 	if p.packs[volumeID] == nil {
-		p.packs[volumeID] = &mockPack{evictedPlacements: map[uint64]uint32{}}
+		p.packs[volumeID] = newMockPack()
 	}
 	return p.packs[volumeID]
 }
+
+// listGenerations returns the generations of a volume that the peer reports.
+func (p *mockPeer) listGenerations(volumeID uint64) seqset.Set {
+	if p.hidesCopies {
+		return p.claims[volumeID]
+	}
+	return p.getPack(volumeID).files.Union(p.claims[volumeID])
+}
+
+// diskObserver is called with mockNetwork.mutex held.
+type diskObserver interface {
+	// observeRequest follows each request that may have changed a peer's disk.
+	observeRequest(peer *mockPeer)
+	// observeRead follows a read that returned a generation's bytes.
+	observeRead(peer *mockPeer, key generationKey)
+	// observeReservation precedes a write that the leader has permitted.
+	observeReservation(peerID uint64, key generationKey, placement uint32)
+}
+
+type noObserver struct{}
+
+func (noObserver) observeRequest(*mockPeer)                         {}
+func (noObserver) observeRead(*mockPeer, generationKey)             {}
+func (noObserver) observeReservation(uint64, generationKey, uint32) {}
 
 // mockNetwork stands for the gateways and the peers. It implements Network and roster.Source.
 type mockNetwork struct {
@@ -61,6 +148,10 @@ type mockNetwork struct {
 	peers              []*mockPeer
 	isUnobserved       bool
 	observationVersion uint64
+	// fileEntries has every generation that the leader has issued, and fileGenerations the same by file ID and volume.
+	fileEntries     map[generationKey]*wire.FileEntry
+	fileGenerations map[string]map[uint64]seqset.Set
+	observer        diskObserver
 	// copiedBytes were written to destinations, and verifiedBytes only read.
 	copiedBytes, verifiedBytes int64
 	// onDrop is called with the mutex held before a volume is dropped.
@@ -69,27 +160,93 @@ type mockNetwork struct {
 	onCopy func(peer *mockPeer, file *simulatedFile)
 }
 
-// appendFile reports whether a peer accepted a write. The mutex must be held.
+func newMockNetwork(reportCopies func([]*wire.CopyReport)) *mockNetwork {
+	return &mockNetwork{
+		changedPeers: changeset.New[uint64, struct{}](), reportCopies: reportCopies, observer: noObserver{},
+		fileEntries: map[generationKey]*wire.FileEntry{}, fileGenerations: map[string]map[uint64]seqset.Set{},
+	}
+}
+
+// registerFile records the file that a generation belongs to. The mutex must be held, as for the next six methods.
+func (n *mockNetwork) registerFile(volumeID uint64, file *wire.FileEntry) {
+	fileID := string(file.FileId)
+	if n.fileGenerations[fileID] == nil {
+		n.fileGenerations[fileID] = map[uint64]seqset.Set{}
+	}
+	n.fileGenerations[fileID][volumeID] = n.fileGenerations[fileID][volumeID].Union(seqset.Of(file.Generation))
+	n.fileEntries[generationKey{volumeID, file.Generation}] = file
+}
+
+// getFileEntry invents a file for a generation that was never issued.
+func (n *mockNetwork) getFileEntry(volumeID, generation uint64) *wire.FileEntry {
+	if file := n.fileEntries[generationKey{volumeID, generation}]; file != nil {
+		return file
+	}
+	fileID := sha256.Sum256(fmt.Append(nil, volumeID, generation))
+	return &wire.FileEntry{FileId: fileID[:], Generation: generation, SealedSize: smallFileSize}
+}
+
+// listFileGenerations returns a generation and the volume's other generations of the same file.
+func (n *mockNetwork) listFileGenerations(volumeID, generation uint64) seqset.Set {
+	return n.fileGenerations[string(n.getFileEntry(volumeID, generation).FileId)][volumeID].Union(seqset.Of(generation))
+}
+
+// appendFile reports whether a peer accepted a write.
 func (n *mockNetwork) appendFile(peerID, volumeID uint64, placement uint32, generation uint64, isStaged bool) bool {
 	peer := n.peers[peerID-1]
 	switch pack := peer.getPack(volumeID); {
-	case !peer.isOnline || peer.refusesWrites || placement <= max(pack.droppedPlacement, pack.evictedPlacements[generation]) || pack.removed.Contains(generation):
+	case !peer.isOnline || peer.refusesWrites || pack.isFenced(placement, generation):
 		return false
 	case isStaged:
-		pack.staged = pack.staged.Union(seqset.Of(generation))
-	default:
-		n.addCopies(peer, volumeID, seqset.Of(generation))
+		pack.staged[placement] = pack.staged[placement].Union(seqset.Of(generation))
+		return true
 	}
+	return n.addCopy(peer, volumeID, placement, generation)
+}
+
+func (n *mockNetwork) addCopy(peer *mockPeer, volumeID uint64, placement uint32, generation uint64) bool {
+	pack := peer.getPack(volumeID)
+	isNew := !pack.files.Contains(generation)
+	if !pack.writeFile(placement, generation, n.listFileGenerations(volumeID, generation)) {
+		return false
+	}
+	if isNew && n.onCopy != nil {
+		n.onCopy(peer, &simulatedFile{volumeID: volumeID, generation: generation})
+	}
+	n.observer.observeRequest(peer)
 	return true
 }
 
-func (n *mockNetwork) addCopies(peer *mockPeer, volumeID uint64, generations seqset.Set) {
+func (n *mockNetwork) activateFiles(peer *mockPeer, volumeID uint64, placement uint32) error {
 	pack := peer.getPack(volumeID)
-	added := generations.Subtract(pack.files)
-	pack.files = pack.files.Union(added)
-	for generation := range added.All() {
-		n.onCopy(peer, &simulatedFile{volumeID: volumeID, generation: generation})
+	if placement <= pack.droppedPlacement {
+		return link.Errorf(link.CodeFenced, "placement %d was dropped", placement)
 	}
+	for generation := range pack.staged[placement].All() {
+		n.addCopy(peer, volumeID, placement, generation)
+	}
+	if delete(pack.staged, placement); !pack.files.IsEmpty() {
+		pack.placement = max(pack.placement, placement)
+	}
+	return nil
+}
+
+// readCopy reads a file by its ID, so any of its generations serves. damage is what a gateway would report, or nil.
+func (n *mockNetwork) readCopy(peerID, volumeID, generation uint64) (isRead bool, damage *wire.CopyReport) {
+	peer := n.peers[peerID-1]
+	damage = &wire.CopyReport{Kind: wire.CopyReport_KIND_MISSING, VolumeId: volumeID, Generation: generation, PeerId: peerID}
+	switch {
+	case !peer.isOnline || peer.readCode == link.CodeInternal:
+		return false, nil
+	case peer.readCode == link.CodeCorrupt:
+		damage.Kind = wire.CopyReport_KIND_CORRUPT
+	case peer.readCode != link.CodeNotFound && !peer.hidesCopies:
+		for stored := range peer.getPack(volumeID).files.Intersect(n.listFileGenerations(volumeID, generation)).All() {
+			n.observer.observeRead(peer, generationKey{volumeID, stored})
+			return true, nil
+		}
+	}
+	return false, damage
 }
 
 func (n *mockNetwork) withLock(visit func()) {
@@ -196,6 +353,7 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 		if !peer.isOnline || n.isUnobserved || peer.refusesOrders && request.Method != wire.Inventory.ID {
 			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d did not answer", peerID)
 		}
+		defer n.observer.observeRequest(peer)
 		return n.newPeerMux(peer).Call(context.WithoutCancel(ctx), request)
 	})
 }
@@ -209,33 +367,39 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		for volumeID := range peer.claims {
 			peer.getPack(volumeID)
 		}
-		for volumeID, pack := range peer.packs {
-			if files := pack.files.Union(peer.claims[volumeID]); !files.IsEmpty() {
+		for _, volumeID := range slices.Sorted(maps.Keys(peer.packs)) {
+			if files := peer.listGenerations(volumeID); !files.IsEmpty() {
 				response.Volumes = append(response.Volumes, &wire.VolumeInventory{VolumeId: volumeID, Generations: []byte(files)})
 			}
 		}
 		return response, nil
 	})
-	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
-		pack := peer.getPack(request.VolumeId)
+	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
+		listEntries := func(generations seqset.Set) (files []*wire.FileEntry) {
+			for generation := range generations.Subtract(seqset.Range(0, request.AfterGeneration+1)).All() {
+				files = append(files, n.getFileEntry(request.VolumeId, generation))
+			}
+			return files
+		}
+		listed := peer.listGenerations(request.VolumeId)
+		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(peer.getPack(request.VolumeId).removed.Subtract(listed))}, nil
+	})
+	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
+		var surplusPlacement uint32
+		if request.Surplus {
+			surplusPlacement = request.Placement
+		}
 		for _, file := range request.Files {
-			if request.Surplus && request.Placement != 0 {
-				pack.files, pack.evictedPlacements[file.Generation] = pack.files.Subtract(seqset.Of(file.Generation)), request.Placement
-			} else {
-				pack.removed = pack.removed.Union(seqset.Of(file.Generation))
+			peer.getPack(request.VolumeId).removeFile(surplusPlacement, file.Generation, n.fileGenerations[string(file.FileId)][request.VolumeId])
+			if peer.keepsClaims && peer.claims[request.VolumeId].Contains(file.Generation) {
+				err = link.Errorf(link.CodeInternal, "generation %d was not removed", file.Generation)
 			}
 		}
-		pack.files, pack.staged = pack.files.Subtract(pack.removed), pack.staged.Subtract(pack.removed)
-		return &wire.Empty{}, nil
+		return &wire.Empty{}, err
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
-		pack := peer.getPack(request.VolumeId)
-		if request.Placement <= pack.droppedPlacement {
-			return nil, link.Errorf(link.CodeFenced, "placement %d was dropped", request.Placement)
-		}
-		n.addCopies(peer, request.VolumeId, pack.staged)
-		pack.staged = ""
-		return &wire.VolumeInventory{Generations: []byte(pack.files)}, nil
+		err := n.activateFiles(peer, request.VolumeId, request.Placement)
+		return &wire.VolumeInventory{Generations: []byte(peer.listGenerations(request.VolumeId))}, err
 	})
 	wire.PollReleases.Handle(mux, func(_ context.Context, request *wire.PollReleasesRequest) (*wire.PollReleasesResponse, error) {
 		if peer.onReleasePoll != nil {
@@ -244,19 +408,15 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.PollReleasesResponse{AllVolumes: peer.onReleasePoll != nil}, nil
 	})
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
-		peer.getPack(request.VolumeId).staged = ""
+		delete(peer.getPack(request.VolumeId).staged, request.Placement)
 		return &wire.Empty{}, nil
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
 		if n.onDrop != nil {
 			n.onDrop(peer, request.VolumeId)
 		}
-		pack := peer.getPack(request.VolumeId)
-		if !pack.files.Intersect(seqset.Set(request.ExpectedAbsent)).IsEmpty() {
-			return nil, link.Errorf(link.CodeConflict, "peer %d has an unexpected copy", peer.id)
-		}
-		pack.files, pack.staged, pack.droppedPlacement = "", "", request.Placement
-		return &wire.Empty{}, nil
+		expectedAbsent := seqset.Set(request.ExpectedAbsent).Intersect(peer.listGenerations(request.VolumeId))
+		return &wire.Empty{}, peer.getPack(request.VolumeId).dropPlacement(request.Placement, expectedAbsent)
 	})
 	return mux
 }
@@ -271,6 +431,13 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 }
 
 func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+	if request.DestinationPeerId != 0 {
+		n.withLock(func() {
+			for _, file := range request.Files {
+				n.observer.observeReservation(request.DestinationPeerId, generationKey{request.VolumeId, file.Generation}, request.Placement)
+			}
+		})
+	}
 	if n.blockIf(ctx, request.SourcePeerIds[0], func(peer *mockPeer) bool { return peer.blocksCopies }) {
 		return nil, ctx.Err()
 	}
@@ -285,20 +452,11 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 	n.mutex.Lock()
 	for _, file := range request.Files {
 		isRead := slices.ContainsFunc(request.SourcePeerIds, func(peerID uint64) bool {
-			peer := n.peers[peerID-1]
-			report := &wire.CopyReport{VolumeId: request.VolumeId, Generation: file.Generation, PeerId: peerID}
-			switch {
-			case !peer.isOnline || peer.readCode == link.CodeInternal:
-				return false
-			case peer.readCode == link.CodeCorrupt:
-				report.Kind = wire.CopyReport_KIND_CORRUPT
-			case peer.readCode == link.CodeNotFound || !peer.getPack(request.VolumeId).files.Contains(file.Generation):
-				report.Kind = wire.CopyReport_KIND_MISSING
-			default:
-				return true
+			isRead, damage := n.readCopy(peerID, request.VolumeId, file.Generation)
+			if damage != nil {
+				reports = append(reports, damage)
 			}
-			reports = append(reports, report)
-			return false
+			return isRead
 		})
 		switch destinationID := request.DestinationPeerId; {
 		case isRead && destinationID == 0:

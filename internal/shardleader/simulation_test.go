@@ -19,7 +19,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -82,6 +81,8 @@ type simulation struct {
 	leader     atomic.Pointer[Leader]
 	stopLeader func()
 	fileCount  uint64
+	// configureTerm, if not nil, edits the configuration of each new leader. term ends when that leader is stopped.
+	configureTerm func(term context.Context, config *Config)
 }
 
 // quietLogger omits Pebble's informational messages.
@@ -107,9 +108,9 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 		s := &simulation{t: t, db: db, settings: wire.NewDefaultSettings()}
 		s.settings.ShardCount, s.settings.MaxVolumeBytes = 1, volumeFileSize
 		s.settings.Target, s.settings.Spare = cluster.target, cluster.spare
-		s.mockNetwork = &mockNetwork{changedPeers: changeset.New[uint64, struct{}](), reportCopies: func(reports []*wire.CopyReport) {
+		s.mockNetwork = newMockNetwork(func(reports []*wire.CopyReport) {
 			_, _ = s.leader.Load().ReportCopies(t.Context(), &wire.ReportCopiesRequest{Reports: reports})
-		}}
+		})
 		s.forbidWritesOverLimit()
 		for index := range cluster.peerCount {
 			group := index % cluster.groupCount
@@ -144,13 +145,17 @@ func (s *simulation) createShard() {
 }
 
 func (s *simulation) startLeader() {
-	leader := New(Config{
+	ctx, cancel := context.WithCancel(s.t.Context())
+	config := Config{
 		Group: s.group, Shard: s.group.shard, Roster: s.roster, Network: s.mockNetwork, Settings: s.settings, Logger: slog.New(slog.DiscardHandler),
 		Seed: sha256.Sum256(fmt.Append(nil, s.t.Name(), s.termCount)),
-	})
+	}
+	if s.configureTerm != nil {
+		s.configureTerm(ctx, &config)
+	}
+	leader := New(config)
 	s.termCount++
 	s.leader.Store(leader)
-	ctx, cancel := context.WithCancel(s.t.Context())
 	stopped := make(chan struct{})
 	go func() { defer close(stopped); leader.Run(ctx) }()
 	s.stopLeader = func() { cancel(); <-stopped }
@@ -175,6 +180,7 @@ func (s *simulation) storeFile(fileID []byte, size int64, writeCount int) (*simu
 	}
 	file := &simulatedFile{id: fileID, volumeID: response.VolumeId, generation: response.Generation}
 	s.withLock(func() {
+		s.registerFile(file.volumeID, &wire.FileEntry{FileId: fileID, Generation: file.generation, SealedSize: size})
 		for _, target := range response.Targets {
 			peer := s.peers[target.PeerId-1]
 			if len(file.placements) < writeCount && (target.HasCopy && peer.isOnline && peer.hasFile(file) ||
@@ -226,7 +232,11 @@ func (s *simulation) listReadableCopies(file *simulatedFile) []uint64 {
 
 // listRecordedCopies returns the peers that the catalog lists for a file.
 func (s *simulation) listRecordedCopies(file *simulatedFile) (peerIDs []uint64) {
-	for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
+	volume := s.group.shard.GetVolume(file.volumeID)
+	if volume == nil {
+		return nil
+	}
+	for _, holder := range volume.Holders {
 		if holder.HasFile(file.generation) {
 			peerIDs = append(peerIDs, holder.PeerID)
 		}
