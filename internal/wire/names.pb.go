@@ -357,8 +357,10 @@ type ObjectRecord struct {
 	FileSize int64 `protobuf:"varint,12,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
 	// With upload_id, identifies the request that completed the upload. Release 1 did not set it.
 	CompletionDigest []byte `protobuf:"bytes,13,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest modified_ms of the key's earlier versions, if that is not in an earlier second. The shard's leader sets it.
+	EarlierModifiedMs int64 `protobuf:"varint,14,opt,name=earlier_modified_ms,json=earlierModifiedMs,proto3" json:"earlier_modified_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ObjectRecord) Reset() {
@@ -480,6 +482,13 @@ func (x *ObjectRecord) GetCompletionDigest() []byte {
 		return x.CompletionDigest
 	}
 	return nil
+}
+
+func (x *ObjectRecord) GetEarlierModifiedMs() int64 {
+	if x != nil {
+		return x.EarlierModifiedMs
+	}
+	return 0
 }
 
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
@@ -1212,8 +1221,10 @@ type NameResult struct {
 	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
 	// The latest attempt that was refused with STATUS_BUCKET_INACTIVE.
 	RefusedAttempt uint32 `protobuf:"varint,5,opt,name=refused_attempt,json=refusedAttempt,proto3" json:"refused_attempt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
+	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
@@ -1279,6 +1290,13 @@ func (x *NameResult) GetRefusedAttempt() uint32 {
 		return x.RefusedAttempt
 	}
 	return 0
+}
+
+func (x *NameResult) GetMayLackNames() bool {
+	if x != nil {
+		return x.MayLackNames
+	}
+	return false
 }
 
 type ApplyNameRequest struct {
@@ -1392,7 +1410,9 @@ type GetNamesResponse struct {
 	// One encoded record for each key; empty when there is none.
 	Values [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	// A gateway may cache the objects unless it has applied a later cursor. Absent while one of them is being changed.
-	Cursor        *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
+	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1459,13 @@ func (x *GetNamesResponse) GetCursor() *NameCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *GetNamesResponse) GetMayLackNames() bool {
+	if x != nil {
+		return x.MayLackNames
+	}
+	return false
 }
 
 // ScanNamesRequest lists the keys with a prefix from the shard's current state, in ascending order.
@@ -1845,7 +1872,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DELETING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xc1\x03\n" +
+	"\rSTATE_DELETED\x10\x03\"\xf1\x03\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1863,7 +1890,8 @@ const file_wire_names_proto_rawDesc = "" +
 	" \x03(\x03R\tpartSizes\x12\x16\n" +
 	"\x06offset\x18\v \x01(\x03R\x06offset\x12\x1b\n" +
 	"\tfile_size\x18\f \x01(\x03R\bfileSize\x12+\n" +
-	"\x11completion_digest\x18\r \x01(\fR\x10completionDigest\"8\n" +
+	"\x11completion_digest\x18\r \x01(\fR\x10completionDigest\x12.\n" +
+	"\x13earlier_modified_ms\x18\x0e \x01(\x03R\x11earlierModifiedMs\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
@@ -1927,7 +1955,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xc9\x03\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xef\x03\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -1936,7 +1964,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"references\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
 	"references\x12!\n" +
 	"\fhas_released\x18\x04 \x01(\bR\vhasReleased\x12'\n" +
-	"\x0frefused_attempt\x18\x05 \x01(\rR\x0erefusedAttempt\"\xc1\x01\n" +
+	"\x0frefused_attempt\x18\x05 \x01(\rR\x0erefusedAttempt\x12$\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xc1\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -1951,10 +1980,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"]\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x83\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\"\x8a\x01\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12$\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8a\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
