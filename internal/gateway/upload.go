@@ -46,7 +46,8 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 	if err == nil {
 		sealer := newSealer(upload, id)
 		for range 1 + maxUploadRestarts {
-			session := &uploadSession{gateway: g, shard: shard, id: id, sealer: sealer, changed: make(chan struct{}, 1)}
+			session := newUploadSession(shard, id, upload.Size)
+			session.sealer = sealer
 			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
 				break
 			}
@@ -66,14 +67,19 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 	return created, nil
 }
 
-// uploadSession writes one generation. One goroutine at a time owns it: first Store's, then the background one.
+// uploadSession establishes the copies of one generation. One goroutine at a time owns it: first the caller's, then the
+// background one.
 type uploadSession struct {
 	gateway *Gateway
 	shard   *shard
 	id      crypt.FileID
-	sealer  *sealer
+	size    int64
+	// Store sets sealer, which has the body. Confirm sets comparison instead, and its session only reads.
+	sealer     *sealer
+	comparison *proofComparison
 
-	// volumeID and file are set by the first BeginUpload.
+	// volumeID, file and isKnown are set by the first BeginUpload.
+	isKnown  bool
 	volumeID uint64
 	file     *wire.FileEntry
 	rule     spread
@@ -91,6 +97,12 @@ type uploadSession struct {
 	syncedCount     atomic.Int64
 	renewedAt       time.Time
 	isAborted       atomic.Bool
+}
+
+func newUploadSession(shard *shard, id crypt.FileID, size int64) *uploadSession {
+	return &uploadSession{
+		gateway: shard.gateway, shard: shard, id: id, size: size, rule: spread{groupCount: wire.AcknowledgementGroups}, changed: make(chan struct{}, 1),
+	}
 }
 
 func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool, err error) {
@@ -154,7 +166,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 
 func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
 	return &wire.BeginUploadRequest{
-		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.sealer.upload.Size), FailedPeerIds: s.failedPeerIDs,
+		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
 		LatePeerIds: s.gateway.scheduler.latePeers.listLatePeers(time.Now()),
 	}
 }
@@ -196,13 +208,14 @@ func (s *uploadSession) startNewTargets(answer *wire.BeginUploadResponse) error 
 
 func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 	if s.file == nil {
-		sealedSize := crypt.ComputeSealedSize(s.sealer.upload.Size)
+		s.isKnown = answer.Known
+		sealedSize := crypt.ComputeSealedSize(s.size)
 		s.volumeID, s.file = answer.VolumeId, &wire.FileEntry{FileId: s.id[:], Generation: answer.Generation, SealedSize: sealedSize}
 	} else if answer.VolumeId != s.volumeID || answer.Generation != s.file.Generation {
 		return errGenerationChanged
 	}
 	s.renewedAt = time.Now()
-	s.rule = spread{wire.AcknowledgementGroups, int(answer.ZoneCount), int(answer.NetworkCount)}
+	s.rule.zoneCount, s.rule.networkCount = int(answer.ZoneCount), int(answer.NetworkCount)
 	for _, offered := range answer.Targets {
 		index := slices.IndexFunc(s.targets, func(t *uploadTarget) bool { return t.peer.id == offered.PeerId })
 		if index < 0 {
@@ -257,7 +270,8 @@ func (s *uploadSession) classifyTargets() (status targetStatus) {
 	return status
 }
 
-// awaitRule returns the synced targets once they meet the acknowledgement rule.
+// awaitRule returns the synced targets once they meet the acknowledgement rule. Every acknowledgement follows a
+// successful call of it.
 func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) {
 	ticker := time.NewTicker(targetCheckInterval)
 	defer ticker.Stop()
@@ -271,7 +285,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			return nil, errGenerationChanged
 		}
 		if expected := s.startNeededTargets(slices.Concat(status.synced, status.healthy)); s.rule.countDeficit(expected) > 0 {
-			if roundCount < maxTargetRounds && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
+			if s.sealer != nil && roundCount < maxTargetRounds && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
 				roundCount++
 				if refusal = s.requestTargets(ctx); link.GetCode(refusal) == link.CodeAborted {
 					return nil, refusal
@@ -283,7 +297,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
 			}
 		}
-		if s.sealer.upload.Size > maxBufferedBytes {
+		if s.sealer != nil && s.size > maxBufferedBytes {
 			s.rule.prioritizeFastest(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
@@ -353,7 +367,7 @@ func (s *uploadSession) describeRefusal(status targetStatus, remaining []*upload
 }
 
 func (s *uploadSession) renewIfDue() {
-	if time.Since(s.renewedAt) < wire.UploadRenewInterval {
+	if s.sealer == nil || time.Since(s.renewedAt) < wire.UploadRenewInterval {
 		return
 	}
 	s.renewedAt = time.Now()

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -160,7 +159,7 @@ func (w *copyWriter) checkSynced() error {
 func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) error {
 	writer := newCopyWriter(target.peer, s.volumeID, target.placement, s.file)
 	target.expectProgress(writeStallTimeout)
-	err := transferParts(ctx, s.sealer.upload.Size, &target.isYielding, func(ctx context.Context, index int64) error {
+	err := transferParts(ctx, s.size, &target.isYielding, func(ctx context.Context, index int64) error {
 		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
 			if err := writer.appendPart(ctx, index, part); err != nil {
 				return err
@@ -177,50 +176,32 @@ func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) err
 	return writer.checkSynced()
 }
 
-// verifyCopy compares a target's copy with the upload. Sealing is deterministic, so the ciphertexts are equal.
-func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) error {
-	expected := target.peer.estimateFetch(time.Now(), min(s.file.SealedSize, partWindow*wire.PartSize)).duration
-	stallTimeout := writeStallTimeout + 2*expected
-	target.expectProgress(stallTimeout)
-	return transferParts(ctx, s.sealer.upload.Size, nil, func(ctx context.Context, index int64) error {
-		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
-			request := &wire.ReadRequest{VolumeId: s.volumeID, FileId: s.file.FileId, Offset: index * wire.PartSize, Length: int64(len(part.data))}
-			target.peer.addOutstandingBytes(request.Length)
-			defer target.peer.addOutstandingBytes(-request.Length)
-			return target.peer.guardCall(ctx, partTimeout+stallTimeout, func(ctx context.Context, caller link.Caller) error {
-				_, payload, err := wire.Read.CallWithPayload(ctx, caller, request, nil)
-				if err != nil {
-					return err
-				}
-				if !bytes.Equal(payload, part.data) {
-					return errCorruptCopy
-				}
-				target.expectProgress(stallTimeout)
-				return nil
-			})
-		})
-	})
-}
-
 // establishCopy returns nil once the target has a synced, correct copy.
 func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget) error {
-	if !target.hasCopy {
+	switch {
+	case s.sealer == nil:
+		return s.compareCopy(ctx, target)
+	case !target.hasCopy && !s.isKnown:
 		return s.writeCopy(ctx, target)
+	case !target.hasCopy:
+		return s.rewriteCopy(ctx, target)
 	}
 	damage := s.verifyCopy(ctx, target)
-	if !isDamaged(damage) {
-		return damage
-	}
 	err := damage
-	if !target.verifyOnly.Load() {
-		err = s.writeCopy(ctx, target)
-	}
-	if err == nil {
-		// A peer that is unaware of the damage may confirm the append without rewriting its copy.
-		err = s.verifyCopy(ctx, target)
+	if isDamaged(damage) && !target.verifyOnly.Load() {
+		err = s.rewriteCopy(ctx, target)
 	}
 	if err != nil {
-		s.shard.reports.addReport(classifyDamage(damage), copyKey{s.volumeID, s.file.Generation, target.peer.id}, 0)
+		s.reportIfDamaged(target.peer, damage)
 	}
 	return err
+}
+
+// rewriteCopy writes known content. A peer with a damaged copy, even one that the catalog no longer lists, may confirm
+// the append without replacing it, so a proof follows.
+func (s *uploadSession) rewriteCopy(ctx context.Context, target *uploadTarget) error {
+	if err := s.writeCopy(ctx, target); err != nil {
+		return err
+	}
+	return s.verifyCopy(ctx, target)
 }

@@ -21,6 +21,10 @@ func (d *daemon) newMux() *link.Mux {
 	mux := link.NewMux()
 	wire.Read.HandleWithPooledPayload(mux, d.handleRead)
 	wire.Read.HandleInline(mux, d.handleCachedRead)
+	wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
+		digest, err := d.store.Prove(request)
+		return &wire.ProveResponse{Digest: digest}, err
+	})
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {

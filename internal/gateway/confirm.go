@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The values of wire.Copy.State that this package reads or sets.
+const (
+	copyStateOnline    = "online"
+	copyStateRejoining = "rejoining"
+	// CopyStateLost means that the holder lacks the copy, or that the copy is corrupt.
+	CopyStateLost = "lost"
+	// CopyStateUnresponsive means that the holder is listed as connected, but gave no proof.
+	CopyStateUnresponsive = "unresponsive"
+)
+
+// newStoredSession returns a session without a body for a committed file's generation, and the copies on record.
+func (g *Gateway) newStoredSession(ctx context.Context, hash [32]byte) (*uploadSession, []*wire.Copy, error) {
+	id, copies, err := g.ListCopies(ctx, hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	shard, err := g.getFileShard(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := callLeader(ctx, shard, wire.Lookup, &wire.LookupRequest{Shard: shard.index, FileId: id[:], Linearizable: true})
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if !record.Found {
+		return nil, nil, ErrNotFound
+	}
+	size, err := crypt.ComputePlainSize(record.File.GetSealedSize())
+	if err != nil {
+		return nil, nil, err
+	}
+	session := newUploadSession(shard, id, size)
+	session.volumeID = record.VolumeId
+	session.file = &wire.FileEntry{FileId: id[:], Generation: record.File.Generation, SealedSize: record.File.SealedSize}
+	return session, copies, nil
+}
+
+// Confirm applies the acknowledgement rule to a stored file whose bytes the gateway does not have, and returns its
+// size. It writes nothing. After ErrRefused, Store may still succeed, because it can replace copies.
+//
+// With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
+func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) (size int64, err error) {
+	release, err := g.admitUpload(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	s, copies, err := g.newStoredSession(ctx, hash)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range copies {
+		if entry.State == copyStateOnline && entry.ChurnGroup != "" {
+			group := slices.IndexFunc(copies, func(other *wire.Copy) bool { return other.ChurnGroup == entry.ChurnGroup })
+			s.targets = append(s.targets, &uploadTarget{peer: g.scheduler.getPeer(entry.PeerId), hasCopy: true, group: int32(group)})
+		}
+	}
+	s.comparison = &proofComparison{cipher: g.key.NewFileCipher(s.id, s.size), nonce: wire.NewProofNonce()}
+	var cancel context.CancelFunc
+	s.transferContext, cancel = context.WithCancel(ctx)
+	defer s.transfers.Wait()
+	defer cancel()
+	if _, err := s.awaitRule(ctx); err != nil {
+		return 0, fmt.Errorf("%w: %s", ErrRefused, err.Error())
+	}
+	return s.size, nil
+}
+
+// proofComparison compares the holders' proofs under one nonce with each other.
+type proofComparison struct {
+	cipher *crypt.FileCipher
+	nonce  []byte
+	// expected has a hash of each part's proof, from the first holder that finished.
+	expected atomic.Pointer[[][sha256.Size]byte]
+}
+
+func (s *uploadSession) compareCopy(ctx context.Context, target *uploadTarget) error {
+	prover, actual := s.newProver(target.peer), make([][sha256.Size]byte, countSegments(s.size))
+	target.expectProgress(prover.getStallTimeout())
+	err := prover.checkRandomChunk(ctx, s.comparison.cipher)
+	if err == nil && crypt.CountChunks(s.size) > 1 {
+		err = s.fetchProofs(ctx, target, s.comparison.nonce, func(_ context.Context, index int64, digest []byte) error {
+			actual[index] = sha256.Sum256(digest)
+			return nil
+		})
+	}
+	if err != nil {
+		s.reportIfDamaged(target.peer, err)
+		return err
+	}
+	if s.comparison.expected.CompareAndSwap(nil, &actual); !slices.Equal(actual, *s.comparison.expected.Load()) {
+		// Only the body can show which holder is wrong, so neither is reported.
+		return fmt.Errorf("the proof of peer %016x differs from that of another holder", target.peer.id)
+	}
+	return nil
+}
+
+// CheckCopies is ListCopies, but checks a random chunk on each connected holder. A copy that fails has CopyStateLost
+// and is reported to the leader, or has CopyStateUnresponsive.
+func (g *Gateway) CheckCopies(ctx context.Context, hash [32]byte) (crypt.FileID, []*wire.Copy, error) {
+	s, copies, err := g.newStoredSession(ctx, hash)
+	if err != nil {
+		return crypt.FileID{}, nil, err
+	}
+	cipher := g.key.NewFileCipher(s.id, s.size)
+	var checks sync.WaitGroup
+	for _, entry := range copies {
+		if entry.State != copyStateOnline && entry.State != copyStateRejoining {
+			continue
+		}
+		checks.Go(func() {
+			peer := g.scheduler.getPeer(entry.PeerId)
+			err := s.newProver(peer).checkRandomChunk(ctx, cipher)
+			if s.reportIfDamaged(peer, err); isDamaged(err) {
+				entry.State = CopyStateLost
+			} else if err != nil {
+				entry.State = CopyStateUnresponsive
+			}
+		})
+	}
+	checks.Wait()
+	return s.id, copies, ctx.Err()
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// copyProver obtains proofs of possession of one generation from one peer.
+type copyProver struct {
+	peer     *peerState
+	volumeID uint64
+	file     *wire.FileEntry
+	// size is the file's plaintext size.
+	size int64
+	// lacksProve is set once the peer has rejected wire.Prove, as one of release 1 does.
+	lacksProve atomic.Bool
+}
+
+// getStallTimeout allows for a peer that proves its copy by sending it.
+func (p *copyProver) getStallTimeout() time.Duration {
+	return writeStallTimeout + 2*p.peer.estimateFetch(time.Now(), min(p.file.SealedSize, partWindow*wire.PartSize)).duration
+}
+
+func (p *copyProver) readChunks(ctx context.Context, chunks chunkRange) (sealed []byte, err error) {
+	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(p.size)}
+	timeout := partTimeout + p.getStallTimeout()
+	p.peer.addOutstandingBytes(request.Length)
+	defer p.peer.addOutstandingBytes(-request.Length)
+	err = p.peer.guardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) (err error) {
+		_, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil)
+		return err
+	})
+	return sealed, err
+}
+
+// fetchProof returns wire.ComputeProof of the peer's bytes of chunks.
+func (p *copyProver) fetchProof(ctx context.Context, chunks chunkRange, nonce []byte) (digest []byte, err error) {
+	if !p.lacksProve.Load() {
+		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(p.size), Nonce: nonce}
+		err = p.peer.guardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
+			answer, err := wire.Prove.Call(ctx, caller, request)
+			digest = answer.GetDigest()
+			return err
+		})
+		if link.GetCode(err) != link.CodeInvalid {
+			return digest, err
+		}
+		p.lacksProve.Store(true)
+	}
+	sealed, err := p.readChunks(ctx, chunks)
+	return wire.ComputeProof(nonce, sealed), err
+}
+
+// checkRandomChunk authenticates one chunk of the copy, and has the peer prove that it is from a synced copy.
+func (p *copyProver) checkRandomChunk(ctx context.Context, cipher *crypt.FileCipher) error {
+	index := rand.Int64N(crypt.CountChunks(p.size))
+	chunks, nonce := chunkRange{index, index + 1}, wire.NewProofNonce()
+	digest, err := p.fetchProof(ctx, chunks, nonce)
+	if err != nil {
+		return err
+	}
+	sealed, err := p.readChunks(ctx, chunks)
+	if err != nil {
+		return err
+	}
+	if _, err := cipher.Open(nil, sealed, index); err != nil || !bytes.Equal(digest, wire.ComputeProof(nonce, sealed)) {
+		return errCorruptCopy
+	}
+	return nil
+}
+
+func (s *uploadSession) newProver(peer *peerState) *copyProver {
+	return &copyProver{peer: peer, volumeID: s.volumeID, file: s.file, size: s.size}
+}
+
+// fetchProofs passes the proof of each part of a target's copy to check, concurrently.
+func (s *uploadSession) fetchProofs(ctx context.Context, target *uploadTarget, nonce []byte, check func(ctx context.Context, index int64, digest []byte) error) error {
+	prover := s.newProver(target.peer)
+	stallTimeout := prover.getStallTimeout()
+	target.expectProgress(stallTimeout)
+	return transferParts(ctx, s.size, nil, func(ctx context.Context, index int64) error {
+		digest, err := prover.fetchProof(ctx, getSegmentChunks(index, s.size), nonce)
+		if err != nil {
+			return err
+		}
+		target.expectProgress(stallTimeout)
+		return check(ctx, index, digest)
+	})
+}
+
+// verifyCopy checks a target's proofs against the upload. Sealing is deterministic, so the ciphertexts are equal.
+func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) error {
+	nonce := wire.NewProofNonce()
+	return s.fetchProofs(ctx, target, nonce, func(ctx context.Context, index int64, digest []byte) error {
+		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
+			if !bytes.Equal(digest, wire.ComputeProof(nonce, part.data)) {
+				return errCorruptCopy
+			}
+			return nil
+		})
+	})
+}
+
+// reportIfDamaged tells the leader if err means that a peer's copy is missing or corrupt.
+func (s *uploadSession) reportIfDamaged(peer *peerState, err error) {
+	if isDamaged(err) {
+		s.shard.reports.addReport(classifyDamage(err), copyKey{s.volumeID, s.file.Generation, peer.id}, 0)
+	}
+}
