@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,13 @@ func MakeAttributes(contentType string, modTime time.Time) (attributes Attribute
 		attributes.Headers = append(attributes.Headers, &wire.ObjectHeader{Name: modTimeHeader, Value: fmt.Appendf(nil, "%s%d.%09d", sign, seconds, nanoseconds)})
 	}
 	return attributes
+}
+
+// SetHeaders adds headers to an object, or replaces those with the same names.
+func SetHeaders(object *Object, headers []*wire.ObjectHeader) {
+	for _, header := range headers {
+		object.Headers = append(slices.DeleteFunc(object.Headers, func(other *wire.ObjectHeader) bool { return other.Name == header.Name }), header)
+	}
 }
 
 // GetHeader returns a stored header of an object, or "".

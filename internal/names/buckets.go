@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -15,6 +16,9 @@ import (
 
 // propagationTimeout bounds the wait for the other shards after a bucket is created.
 const propagationTimeout = time.Second
+
+// abortConcurrency is the number of multipart uploads that the deletion of a bucket aborts at a time.
+const abortConcurrency = 64
 
 // Bucket describes a bucket.
 type Bucket struct {
@@ -186,13 +190,29 @@ func (s *Store) prepareDeletion(ctx context.Context, bucket string) error {
 	if len(objects.Entries) > 0 {
 		return fmt.Errorf("%w: %q has the key %q", ErrBucketNotEmpty, bucket, objects.Entries[0].Key)
 	}
-	uploads, err := s.ListUploads(ctx, bucket, ListOptions{Limit: MaxListEntries}, "")
-	for _, entry := range uploads.Entries {
-		if err := s.AbortUpload(ctx, Name{bucket, entry.Key}, entry.UploadID); err != nil && !errors.Is(err, ErrNoUpload) {
+	for {
+		uploads, err := s.ListUploads(ctx, bucket, ListOptions{Limit: MaxListEntries}, "")
+		if err == nil {
+			err = s.abortUploads(ctx, bucket, uploads.Entries)
+		}
+		if err != nil || !uploads.IsTruncated {
 			return err
 		}
 	}
-	return err
+}
+
+func (s *Store) abortUploads(ctx context.Context, bucket string, entries []Entry) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(abortConcurrency)
+	for _, entry := range entries {
+		group.Go(func() error {
+			if err := s.AbortUpload(ctx, Name{bucket, entry.Key}, entry.UploadID); !errors.Is(err, ErrNoUpload) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // ListBuckets returns every bucket in ascending order of name.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -132,20 +133,22 @@ type Completion struct {
 	Parts      []*Object
 	Attributes Attributes
 	Condition  *Condition
+	// RequestDigest identifies the request, so that a repetition can be told from another request.
+	RequestDigest []byte
 	// Digest, if not nil, receives the whole content. Verify is then called before anything is committed, and may
 	// complete Attributes.Checksum.
 	Digest io.Writer
 	Verify func() error
 }
 
-// CompleteUpload joins parts into one file, names it and ends the upload. It moves no bytes when the parts are the
-// consecutive slices of one file, and otherwise takes as long as reading and uploading the object.
+// CompleteUpload joins parts into one file, names it and ends the upload. It takes as long as reading and
+// uploading the object, unless the parts are the consecutive slices of one file that has enough copies.
 func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, completion Completion) (*Object, error) {
 	if len(completion.Parts) == 0 {
 		return nil, fmt.Errorf("%w: the list of parts is empty", ErrInvalidPart)
 	}
 	object, first, isOneFile := completion.Attributes.newObject(), completion.Parts[0], true
-	object.UploadId = uploadID
+	object.UploadId, object.CompletionDigest = uploadID, completion.RequestDigest
 	for _, part := range completion.Parts {
 		isOneFile = isOneFile && bytes.Equal(part.Sha256, first.Sha256) && part.Offset == object.Size
 		object.Size += part.Size
@@ -167,6 +170,33 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	return object, err
 }
 
+// RepeatCompletion returns the object that a completion with requestDigest has made, once its copies meet the
+// acknowledgement rule again. It fails with ErrNoUpload if the name has any other object.
+func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte) (*Object, error) {
+	object, err := s.Stat(ctx, name)
+	if err == nil {
+		if object.UploadId == "" || object.UploadId != uploadID {
+			return nil, newNoUploadError(name, uploadID)
+		}
+		// An object of release 1 has no digest, but its entity tag covers those of its parts.
+		if object.EntityTag != entityTag || (len(object.CompletionDigest) > 0 && !bytes.Equal(object.CompletionDigest, requestDigest)) {
+			return nil, fmt.Errorf("%w: upload ID %.100q of %v was completed with other parts or checksums", ErrNoUpload, uploadID, name)
+		}
+		var upload *gateway.Upload
+		if upload, err = s.receiveUnlessConfirmed(ctx, object); upload != nil {
+			defer upload.Close()
+			// The copies are stored before the condition is checked, so its failure changes nothing for this request.
+			if _, err = s.Reupload(ctx, name, upload, object); errors.Is(err, ErrConditionFailed) {
+				err = nil
+			}
+		}
+	}
+	if errors.Is(err, ErrNoObject) || errors.Is(err, gateway.ErrNotFound) {
+		err = newNoUploadError(name, uploadID)
+	}
+	return object, err
+}
+
 func (s *Store) completeFromFile(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
 	if completion.Digest != nil {
 		if err := s.Stream(ctx, completion.Digest, completion.Parts...); err != nil {
@@ -174,6 +204,17 @@ func (s *Store) completeFromFile(ctx context.Context, object *Object, change *wi
 		}
 		if err := completion.Verify(); err != nil {
 			return nil, err
+		}
+	}
+	// Proper slices come only from PutSlice, so they copy a name. A part that is a whole file may have been uploaded.
+	if slices.ContainsFunc(completion.Parts, func(part *Object) bool { return part.Size == part.FileSize }) {
+		upload, err := s.receiveUnlessConfirmed(ctx, object)
+		if err != nil {
+			return nil, err
+		}
+		if upload != nil {
+			defer upload.Close()
+			return s.storeAndChange(ctx, upload, object, change)
 		}
 	}
 	return s.referAndChange(ctx, object, change)

@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func (s *Store) referAndChange(ctx context.Context, object *Object, change *wire
 }
 
 func (s *Store) commitObject(ctx context.Context, shard *shard, object *Object, change *wire.ChangeName) (*Object, error) {
-	object.ModifiedMs, change.Object = time.Now().UnixMilli(), object
+	object.ModifiedMs, change.Object = cmp.Or(object.ModifiedMs, time.Now().UnixMilli()), object
 	// The reference exists, so a client that disconnects now would only leave it for the sweep.
 	if _, err := s.changeName(context.WithoutCancel(ctx), shard, change); err != nil {
 		return nil, err
@@ -142,7 +143,7 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, condition *C
 	}
 	err = s.Visit(ctx, source, func(object *Object) (err error) {
 		next := proto.CloneOf(object)
-		next.UploadId = ""
+		next.UploadId, next.CompletionDigest, next.ModifiedMs = "", nil, 0
 		if edit != nil {
 			if err := edit(next); err != nil {
 				return err

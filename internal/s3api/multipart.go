@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -192,6 +193,34 @@ type completedPart struct {
 	Checksums  []checksumElement `xml:",any"`
 }
 
+func (p completedPart) getEntityTag() string { return strings.Trim(p.ETag, `"`) }
+
+func computeMultipartEntityTag(listed []completedPart) string {
+	digests := newDigester("")
+	for _, entry := range listed {
+		digest, err := hex.DecodeString(entry.getEntityTag())
+		if err != nil {
+			return "" // No part has this entity tag, and no object the empty one.
+		}
+		digests.md5.Write(digest)
+	}
+	return digests.getAttributes().EntityTag + "-" + strconv.Itoa(len(listed))
+}
+
+// digestCompletion hashes everything that a CompleteMultipartUpload request declares about the object's content.
+func digestCompletion(header http.Header, listed []completedPart) []byte {
+	digest := sha256.New()
+	algorithm, checksum, err := findChecksum(header)
+	fmt.Fprintf(digest, "%q %q %t %q", algorithm, checksum, err == nil, header.Get("X-Amz-Mp-Object-Size"))
+	for _, entry := range listed {
+		fmt.Fprintf(digest, "\n%d %q", entry.PartNumber, entry.getEntityTag())
+		for _, declared := range entry.Checksums {
+			fmt.Fprintf(digest, " %q %q", declared.XMLName.Local, declared.Value)
+		}
+	}
+	return digest.Sum(nil)
+}
+
 func (h *Handler) completeUpload(e *exchange) error {
 	var request struct{ Part []completedPart }
 	if err := e.readXML(&request, false); err != nil {
@@ -201,19 +230,18 @@ func (h *Handler) completeUpload(e *exchange) error {
 		return newError(codeMalformedXML, "the body lists no parts")
 	}
 	var object *names.Object
+	requestDigest := digestCompletion(e.request.Header, request.Part)
 	err := e.runWithKeepalive(func() error {
 		completion, err := h.planCompletion(e, request.Part)
-		if err == nil {
+		if completion.RequestDigest = requestDigest; err == nil {
 			object, err = h.Names.CompleteUpload(e.ctx, e.name, e.getUploadID(), completion)
+		}
+		if errors.Is(err, names.ErrNoUpload) {
+			// A client repeats the request when the response was lost.
+			object, err = h.Names.RepeatCompletion(e.ctx, e.name, e.getUploadID(), computeMultipartEntityTag(request.Part), requestDigest)
 		}
 		return err
 	})
-	if errors.Is(err, names.ErrNoUpload) {
-		// A client repeats the request when the response was lost.
-		if current, _ := h.Names.Stat(e.ctx, e.name); current.GetUploadId() != "" && current.UploadId == e.getUploadID() {
-			object, err = current, nil
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -234,10 +262,8 @@ func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completio
 	if completion.Parts, err = selectParts(listed, stored); err != nil {
 		return completion, err
 	}
-	size, digests := int64(0), newDigester("")
+	var size int64
 	for _, part := range completion.Parts {
-		digest, _ := hex.DecodeString(part.EntityTag) // This package wrote it.
-		digests.md5.Write(digest)
 		size += part.Size
 	}
 	if declared := e.request.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(size, 10) {
@@ -246,9 +272,7 @@ func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completio
 	if size > h.MaxFileBytes {
 		return completion, newError(codeEntityTooLarge, "the parts have %d bytes; the limit is %d", size, h.MaxFileBytes)
 	}
-	completion.Attributes = names.Attributes{
-		EntityTag: digests.getAttributes().EntityTag + "-" + strconv.Itoa(len(listed)), Headers: upload.Headers, Checksum: upload.Checksum,
-	}
+	completion.Attributes = names.Attributes{EntityTag: computeMultipartEntityTag(listed), Headers: upload.Headers, Checksum: upload.Checksum}
 	if completion.Condition, err = parseCondition(e.request.Header); err == nil {
 		err = planChecksum(e.request.Header, &completion)
 	}
@@ -262,7 +286,7 @@ func selectParts(listed []completedPart, stored []names.Part) (parts []*names.Ob
 			return nil, newError(codeInvalidPartOrder, "part %d follows part %d; expected ascending numbers", entry.PartNumber, listed[index-1].PartNumber)
 		}
 		storedIndex, found := slices.BinarySearchFunc(stored, entry.PartNumber, func(part names.Part, number int) int { return cmp.Compare(part.Number, number) })
-		if !found || stored[storedIndex].EntityTag != strings.Trim(entry.ETag, `"`) {
+		if !found || stored[storedIndex].EntityTag != entry.getEntityTag() {
 			return nil, newError(codeInvalidPart, "the upload has no part %d with ETag %.100q", entry.PartNumber, entry.ETag)
 		}
 		part := stored[storedIndex].Object
