@@ -110,14 +110,22 @@ func (a *attempt) exchangeJSON(method, path string, result any, prepare func(*ht
 	return decodeJSON(response, result)
 }
 
-// setBody makes the first size bytes of content the request's body. onProgress may be nil.
-func (a *attempt) setBody(request *http.Request, content io.ReaderAt, size int64, onProgress func(sentBytes int64)) {
-	if size > expectContinueBytes {
+// skipOldGateway makes the rejection of a route or method retryable, for requests that release 1 does not have.
+func (a *attempt) skipOldGateway(err error) error {
+	if response, ok := errors.AsType[*Error](err); ok && (response.Code == "unknown_route" || response.Code == "method_not_allowed") {
+		return fmt.Errorf("gateway %s is older than this client; upgrade it: %s", a.gateway, response.Message)
+	}
+	return err
+}
+
+func (a *attempt) setBody(request *http.Request, body uploadBody) {
+	request.Header.Set(SHA256Header, body.hash)
+	if body.size > expectContinueBytes {
 		request.Header.Set("Expect", "100-continue")
 	}
-	if size > 0 {
-		request.ContentLength = size
-		request.Body = io.NopCloser(a.trackReader(&sourceReader{reader: io.NewSectionReader(content, 0, size), onProgress: onProgress}))
+	if body.size > 0 {
+		request.ContentLength = body.size
+		request.Body = io.NopCloser(a.trackReader(&sourceReader{reader: io.NewSectionReader(body.content, 0, body.size), onProgress: body.onProgress}))
 	}
 }
 

@@ -32,6 +32,8 @@ var (
 	ErrTooLarge = errors.New("file too large")
 	// ErrHashMismatch means that the transferred bytes do not have the expected SHA-256.
 	ErrHashMismatch = errors.New("SHA-256 mismatch")
+	// ErrModified means that a local file changed during its upload.
+	ErrModified = errors.New("modified while it was read")
 	// ErrInvalidHash means that an argument is not a hexadecimal SHA-256.
 	ErrInvalidHash = errors.New("invalid SHA-256")
 )

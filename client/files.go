@@ -5,13 +5,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -34,39 +33,23 @@ type PutResult struct {
 	Created bool `json:"created"`
 }
 
-// Put stores the first size bytes of content, and checks the acknowledged hash against its own.
+// Put stores the first size bytes of content. It hashes them before it sends them, and stores nothing if they change
+// meanwhile: it then fails with ErrModified for a LocalFile or a StatReaderAt, and otherwise with ErrHashMismatch.
 func (c *Client) Put(ctx context.Context, content io.ReaderAt, size int64) (PutResult, error) {
 	return c.PutWithProgress(ctx, content, size, nil)
 }
 
 // PutWithProgress is Put, and passes onProgress the number of bytes that the current attempt has sent.
 func (c *Client) PutWithProgress(ctx context.Context, content io.ReaderAt, size int64, onProgress func(sentBytes int64)) (PutResult, error) {
-	if size < 0 {
-		return PutResult{}, newSizeError(size)
-	}
-	var expectedHash string
-	var result PutResult
-	// The hash is needed only after the upload, so both run at once.
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		expectedHash, err = ComputeHash(groupContext, content, size)
-		return err
-	})
-	group.Go(func() error { return c.sendFile(groupContext, content, size, onProgress, &result) })
-	if err := group.Wait(); err != nil {
+	body, err := c.prepareBody(ctx, content, size, "", onProgress)
+	if err != nil {
 		return PutResult{}, err
 	}
-	if result.SHA256 != expectedHash {
-		return PutResult{}, fmt.Errorf("%w: the gateway stored %s; expected %s", ErrHashMismatch, result.SHA256, expectedHash)
-	}
-	return result, nil
-}
-
-func (c *Client) sendFile(ctx context.Context, content io.ReaderAt, size int64, onProgress func(int64), result *PutResult) error {
-	return c.retry(ctx, func(attempt *attempt) error {
+	var result PutResult
+	if err := c.retry(ctx, func(attempt *attempt) error {
 		response, err := attempt.send(http.MethodPut, filesPath, func(request *http.Request) {
 			request.Header.Set("Content-Type", "application/octet-stream")
-			attempt.setBody(request, content, size, onProgress)
+			attempt.setBody(request, body)
 		})
 		if err != nil {
 			return err
@@ -74,6 +57,58 @@ func (c *Client) sendFile(ctx context.Context, content io.ReaderAt, size int64, 
 		defer response.Body.Close()
 		result.Created = response.StatusCode == http.StatusCreated
 		return decodeJSON(response, &result.File)
+	}); err != nil {
+		return PutResult{}, err
+	}
+	if result.SHA256 != body.hash {
+		return PutResult{}, fmt.Errorf("%w: the gateway stored %s; expected %s", ErrHashMismatch, result.SHA256, body.hash)
+	}
+	return result, nil
+}
+
+// uploadBody is the content of an upload, with the hash that the gateway must find.
+type uploadBody struct {
+	content    io.ReaderAt
+	size       int64
+	hash       string
+	onProgress func(sentBytes int64)
+}
+
+// prepareBody computes hash if that is empty. onProgress may be nil.
+func (c *Client) prepareBody(ctx context.Context, content io.ReaderAt, size int64, hash string, onProgress func(int64)) (uploadBody, error) {
+	content, err := guardContent(content, size)
+	if err == nil && hash == "" {
+		hash, err = c.ComputeUploadHash(ctx, content, size)
+	}
+	return uploadBody{content, size, hash, onProgress}, err
+}
+
+// Confirm reports whether holders in three churn groups prove now that they have a file, which is what an upload's
+// acknowledgement promises. If they do not, or the file is unknown, uploading it replaces the lost copies.
+func (c *Client) Confirm(ctx context.Context, hash string) (bool, error) {
+	var result Confirmation
+	err := c.getFileCheck(ctx, hash, "confirmation", &result)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return result.IsConfirmed, err
+}
+
+// Confirmation is the body of GET /v1/files/{sha256}/confirmation.
+type Confirmation struct {
+	IsConfirmed bool `json:"confirmed"`
+	// Reason explains a false IsConfirmed.
+	Reason string `json:"reason,omitempty"`
+}
+
+// getFileCheck reads a subresource of a file, and skips the gateways of release 1, which lack it.
+func (c *Client) getFileCheck(ctx context.Context, hash, subresource string, result any) error {
+	path, err := makeFilePath(hash)
+	if err != nil {
+		return err
+	}
+	return c.retry(ctx, func(attempt *attempt) error {
+		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodGet, path+"/"+subresource, result, nil))
 	})
 }
 

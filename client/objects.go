@@ -62,8 +62,11 @@ func (o Object) GetModTime() time.Time {
 type PutOptions struct {
 	ContentType string
 	ModTime     time.Time
-	// Overwrite allows replacing an object with different content, which otherwise fails with ErrConflict.
+	// Overwrite allows replacing an object with different content, which otherwise fails with ErrConflict. Without it,
+	// an object with equal content keeps all of its metadata.
 	Overwrite bool
+	// AlwaysSend sends large content even if the archive has it.
+	AlwaysSend bool
 	// SHA256, if the caller knows it, saves PutObject one pass over the content.
 	SHA256 string
 	// OnProgress, if not nil, receives the number of bytes that the current attempt has sent.
@@ -78,16 +81,15 @@ func (o PutOptions) setHeaders(request *http.Request) {
 }
 
 // PutObject stores the first size bytes of content under a name. The name changes only if the gateway received
-// exactly the hashed bytes. Large content that the archive already has is not sent again.
+// exactly the hashed bytes, as in Put. Large content that the archive already has is not sent again.
 func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, size int64, options PutOptions) (object Object, err error) {
-	if options.SHA256 == "" {
-		if options.SHA256, err = c.ComputeUploadHash(ctx, content, size); err != nil {
-			return Object{}, err
-		}
+	body, err := c.prepareBody(ctx, content, size, options.SHA256, options.OnProgress)
+	if err != nil {
+		return Object{}, err
 	}
-	if size >= minAttachBytes {
+	if size >= minAttachBytes && !options.AlwaysSend {
 		// One attempt is enough: after any failure, the upload succeeds or reports the cause.
-		if c.runAttempt(ctx, c.options.Gateways[c.chooseFirstIndex()], makeAttachment(name, options.SHA256, options, &object)) == nil {
+		if c.runAttempt(ctx, c.options.Gateways[c.chooseFirstIndex()], makeAttachment(name, body.hash, options, &object)) == nil {
 			return object, nil
 		}
 	}
@@ -95,8 +97,7 @@ func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, 
 	err = c.retry(ctx, func(attempt *attempt) error {
 		return attempt.exchangeJSON(http.MethodPut, path, &object, func(request *http.Request) {
 			options.setHeaders(request)
-			request.Header.Set(SHA256Header, options.SHA256)
-			attempt.setBody(request, content, size, options.OnProgress)
+			attempt.setBody(request, body)
 		})
 	})
 	return object, err
@@ -117,6 +118,18 @@ func makeAttachment(name Name, hash string, options PutOptions, result *Object) 
 	return func(attempt *attempt) error {
 		return attempt.exchangeJSON(http.MethodPut, path, result, options.setHeaders)
 	}
+}
+
+// UpdateObject sets the content type of an object, and its modification time unless that is zero, to those of updated.
+// Other metadata stays. It fails with ErrConflict unless the name still has the content updated.SHA256.
+func (c *Client) UpdateObject(ctx context.Context, updated Object) (object Object, err error) {
+	err = c.retry(ctx, func(attempt *attempt) error {
+		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodPut, updated.makePath("metadata"), &object, func(request *http.Request) {
+			PutOptions{ContentType: updated.ContentType, ModTime: updated.ModTime}.setHeaders(request)
+			request.Header.Set(SHA256Header, updated.SHA256)
+		}))
+	})
+	return object, err
 }
 
 // StatObject returns an object's description.

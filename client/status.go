@@ -37,6 +37,8 @@ type CopyList struct {
 	// FileID is the name under which peers store the file.
 	FileID string `json:"file_id"`
 	Copies []Copy `json:"copies"`
+	// LostCopies, which only CheckCopies sets, were on record, but their holders lack them or have damaged ones.
+	LostCopies []Copy `json:"lost_copies,omitempty"`
 }
 
 // Copy is one copy of a file.
@@ -46,7 +48,7 @@ type Copy struct {
 	// PeerID is the holder's ID in hexadecimal; names need not be unique.
 	PeerID     string `json:"peer_id"`
 	ChurnGroup string `json:"churn_group"`
-	// State is online, departed, expired or rejoining.
+	// State is online, departed, expired or rejoining. CheckCopies also uses unresponsive and lost.
 	State string `json:"state"`
 }
 
@@ -65,5 +67,11 @@ func (c *Client) ListCopies(ctx context.Context, hash string) (CopyList, error) 
 	}
 	var list CopyList
 	err = c.getJSON(ctx, path+"/copies", &list)
+	return list, err
+}
+
+// CheckCopies is ListCopies after a check of a random chunk on each connected holder.
+func (c *Client) CheckCopies(ctx context.Context, hash string) (list CopyList, err error) {
+	err = c.getFileCheck(ctx, hash, "checked-copies", &list)
 	return list, err
 }
