@@ -97,8 +97,6 @@ func (c *Client) Confirm(ctx context.Context, hash string) (bool, error) {
 // Confirmation is the body of GET /v1/files/{sha256}/confirmation.
 type Confirmation struct {
 	IsConfirmed bool `json:"confirmed"`
-	// Reason explains a false IsConfirmed.
-	Reason string `json:"reason,omitempty"`
 }
 
 // getFileCheck reads a subresource of a file, and skips the gateways of release 1, which lack it.

@@ -49,19 +49,19 @@ func (g *Gateway) newStoredSession(ctx context.Context, hash [32]byte) (*uploadS
 	return session, copies, nil
 }
 
-// Confirm applies the acknowledgement rule to a stored file whose bytes the gateway does not have, and returns its
-// size. It writes nothing. After ErrRefused, Store may still succeed, because it can replace copies.
+// Confirm applies the acknowledgement rule to a stored file whose bytes the gateway does not have.
+// It writes nothing. After ErrRefused, Store may still succeed, because it can replace copies.
 //
 // With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
-func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) (size int64, err error) {
+func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
 	release, err := g.admitUpload(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer release()
 	s, copies, err := g.newStoredSession(ctx, hash)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for _, entry := range copies {
 		if entry.State == copyStateOnline && entry.ChurnGroup != "" {
@@ -75,9 +75,9 @@ func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) (size int64, err e
 	defer s.transfers.Wait()
 	defer cancel()
 	if _, err := s.awaitRule(ctx); err != nil {
-		return 0, fmt.Errorf("%w: %s", ErrRefused, err.Error())
+		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	}
-	return s.size, nil
+	return nil
 }
 
 // proofComparison compares the holders' proofs under one nonce with each other.

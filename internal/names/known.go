@@ -21,7 +21,7 @@ func (s *Store) Reupload(ctx context.Context, name Name, upload *gateway.Upload,
 // receiveUnlessConfirmed returns nil if the copies of object's file meet the acknowledgement rule. Otherwise it
 // returns the content, which the caller must store before it acknowledges, and close.
 func (s *Store) receiveUnlessConfirmed(ctx context.Context, object *Object) (*gateway.Upload, error) {
-	if _, err := s.config.Files.Confirm(ctx, [32]byte(object.Sha256)); !errors.Is(err, gateway.ErrRefused) {
+	if err := s.config.Files.Confirm(ctx, [32]byte(object.Sha256)); !errors.Is(err, gateway.ErrRefused) {
 		return nil, err
 	}
 	return s.receiveObjects(ctx, nil, object.Size, object)

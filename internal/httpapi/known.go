@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The operations in this file concern content that the archive already has. They need Config.Names.
+
+func (h *Handler) serveConfirmation(current exchange) (int, error) {
+	err := h.config.Names.Files.Confirm(current.request.Context(), current.sha256)
+	if err != nil && !errors.Is(err, gateway.ErrRefused) {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, client.Confirmation{IsConfirmed: err == nil}), nil
+}
+
+func (h *Handler) serveCheckedCopies(current exchange) (int, error) {
+	fileID, copies, err := h.config.Names.Files.CheckCopies(current.request.Context(), current.sha256)
+	if err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, describeCopies(fileID.String(), copies)), nil
+}
+
+func describeCopies(fileID string, copies []*wire.Copy) client.CopyList {
+	list := client.CopyList{FileID: fileID, Copies: []client.Copy{}}
+	for _, entry := range copies {
+		described := client.Copy{Peer: entry.PeerName, PeerID: fmt.Sprintf("%016x", entry.PeerId), ChurnGroup: entry.ChurnGroup, State: entry.State}
+		if entry.State == gateway.CopyStateLost {
+			list.LostCopies = append(list.LostCopies, described)
+		} else {
+			list.Copies = append(list.Copies, described)
+		}
+	}
+	return list
+}
+
+// putReceived takes a condition of changeObject. One with a reference means that the name has the content and must not
+// be overwritten, so the object keeps its metadata.
+func (h *Handler) putReceived(current nameExchange, received *names.Received, attributes names.Attributes, condition *names.Condition) (*names.Object, error) {
+	ctx, store := current.request.Context(), h.config.Names.Store
+	if len(condition.GetReference()) == 0 {
+		return store.Put(ctx, current.name, received.Upload, attributes, condition)
+	}
+	existing, err := store.Stat(ctx, current.name)
+	switch {
+	case err != nil && !errors.Is(err, names.ErrNoObject):
+		return nil, err
+	case !bytes.Equal(existing.GetReference(), condition.Reference):
+		return nil, fmt.Errorf("%w for %v", names.ErrConditionFailed, current.name)
+	}
+	return store.Reupload(ctx, current.name, received.Upload, existing)
+}
+
+// serveMetadataUpdate sets the attributes that the request has, and keeps the object's others.
+func (h *Handler) serveMetadataUpdate(current nameExchange) (int, error) {
+	request := current.request
+	attributes, err := parseAttributes(request.Header)
+	if err != nil {
+		return 0, err
+	}
+	if request.ContentLength != 0 {
+		return 0, newRequestError("the request has a body; expected only the headers Content-Type and %s", client.ModTimeHeader)
+	}
+	var expectedHash [32]byte
+	if hashText := request.Header.Get(client.SHA256Header); !decodeHash(&expectedHash, hashText) {
+		return 0, newRequestError("%s is %.100q; expected the SHA-256 of the object's content", client.SHA256Header, hashText)
+	}
+	object, err := h.config.Names.Store.Copy(request.Context(), current.name, current.name, nil, func(object *names.Object) error {
+		if !bytes.Equal(object.Sha256, expectedHash[:]) {
+			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %x", current.name, object.Sha256, expectedHash)
+		}
+		names.SetHeaders(object, attributes.Headers)
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current.exchange, http.StatusOK, describeObject(current.name, object)), nil
+}
