@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	// ErrNotReady means that no directory is known yet, so no credential can be checked.
-	ErrNotReady = errors.New("the cluster's credentials are not loaded yet")
+	// ErrNotReady means that no directory is confirmed yet, so no credential can be checked.
+	ErrNotReady = errors.New("this gateway has not confirmed the cluster's credentials since its start")
 	// ErrNoToken means that a request has no bearer token.
 	ErrNoToken = errors.New("the request needs the header 'Authorization: Bearer TOKEN'")
 	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.

@@ -27,6 +27,9 @@ type Options struct {
 	// OnDirectory, when set, receives each directory, in order and never concurrently. New calls it for a cached one.
 	// It must not call Close.
 	OnDirectory func(*wire.Directory)
+	// OnConfirmedDirectory, when set, is like OnDirectory, but receives a directory only after a coordinator quorum, or a
+	// server that kept running, has confirmed that it does not come from an old disk.
+	OnConfirmedDirectory func(*wire.Directory)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -41,6 +44,10 @@ type Client struct {
 	directory    atomic.Pointer[wire.Directory]
 	hasDirectory chan struct{}
 	groups       sync.Map // group ID to *group
+
+	confirmedDirectory atomic.Pointer[wire.Directory]
+	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
+	epochChanges chan struct{}
 
 	// watchMutex guards watchers and serializes the adoption of directories.
 	watchMutex sync.Mutex
@@ -59,6 +66,7 @@ func New(options Options) *Client {
 	c := &Client{
 		options:      options,
 		hasDirectory: make(chan struct{}),
+		epochChanges: make(chan struct{}, 1),
 		watchers:     make(map[string]*watcher),
 		members:      make(map[string]*member),
 	}
@@ -73,10 +81,14 @@ func New(options Options) *Client {
 		}
 	}
 	c.updateWatchers()
+	if options.OnConfirmedDirectory != nil {
+		c.waitGroup.Go(c.keepConfirmed)
+	}
 	return c
 }
 
-// GetDirectory returns the newest known directory, or nil before the first. The caller must not modify it.
+// GetDirectory returns the newest known directory, or nil before the first. It may come from an old disk. The caller
+// must not modify it.
 func (c *Client) GetDirectory() *wire.Directory { return c.directory.Load() }
 
 // WaitForDirectory returns the directory once one is known and OnDirectory has received it.

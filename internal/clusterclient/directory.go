@@ -82,14 +82,18 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	}
 	w.directory, w.err = directory, err
 	if next := selectDirectory(c.GetDirectory(), c.watchers); next != c.GetDirectory() {
-		if c.options.CachePath != "" {
-			if err := saveCache(c.options.CachePath, next); err != nil {
-				c.options.Logger.Warn("cannot cache the directory", "error", err)
-			}
-		}
-		c.publishDirectory(next)
+		c.adoptDirectory(next)
 	}
 	c.updateWatchers()
+}
+
+func (c *Client) adoptDirectory(directory *wire.Directory) {
+	if c.options.CachePath != "" {
+		if err := saveCache(c.options.CachePath, directory); err != nil {
+			c.options.Logger.Warn("cannot cache the directory", "error", err)
+		}
+	}
+	c.publishDirectory(directory)
 }
 
 func (c *Client) publishDirectory(directory *wire.Directory) {
@@ -97,6 +101,11 @@ func (c *Client) publishDirectory(directory *wire.Directory) {
 	c.pruneMembers(directory)
 	if c.options.OnDirectory != nil {
 		c.options.OnDirectory(directory)
+	}
+	if directory.Epoch == c.GetConfirmedDirectory().GetEpoch() {
+		c.publishConfirmedDirectory(directory)
+	} else {
+		syncutil.Notify(c.epochChanges)
 	}
 	if isFirst {
 		close(c.hasDirectory)

@@ -25,13 +25,13 @@ const (
 	typicalHolderCount = 12
 )
 
-// lookUpFile answers from the local replica when it has the file, and otherwise from the catalog's current state.
+// lookUpFile answers from the local replica when it is confirmed and has the file, and otherwise from the catalog's current state.
 func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
 	group := c.getShardGroup(request.Shard)
 	if group == nil {
 		return nil, c.makeRedirect(request.Shard)
 	}
-	if !request.Linearizable {
+	if !request.Linearizable && group.IsConfirmed() {
 		if response, err := c.readLocation(group, request.FileId); err == nil && response.Found {
 			return response, nil
 		}
@@ -57,6 +57,9 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 	current := c.getRoster()
 	return response, group.View(func(reader pebble.Reader) error {
 		file, err := catalog.ReadFile(reader, fileID)
+		if err == nil && file.State == catalogpb.FileRecord_STATE_DELETED {
+			response.Deleted = &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}
+		}
 		if err != nil || file.State != catalogpb.FileRecord_STATE_COMMITTED {
 			return err
 		}
@@ -74,7 +77,7 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 	})
 }
 
-// lookUpBatch answers from the local replicas. It does not find the files of other shards.
+// lookUpBatch answers from the confirmed local replicas. It does not find the files of other shards.
 func (c *coordinator) lookUpBatch(_ context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
 	return c.answerBatch(request, c.findFile)
 }
@@ -122,7 +125,7 @@ func (c *coordinator) findFile(index *catalog.FileIndex, shard uint32, id *crypt
 	if index != nil {
 		return index.Find(id)
 	}
-	if group := c.getShardGroup(shard); group != nil {
+	if group := c.getShardGroup(shard); group != nil && group.IsConfirmed() {
 		return group.StateMachine().(*catalog.Shard).FindFile(group, id)
 	}
 	return catalog.LiveFile{}, nil

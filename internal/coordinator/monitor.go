@@ -25,12 +25,16 @@ var peerStateNames = map[policy.State]string{
 }
 
 func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
+	wire.GetConfirmedDirectory.Handle(mux, c.getConfirmedDirectory)
 	wire.ReadRosterPage.Handle(mux, c.readRosterPage)
 	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
 	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)
 }
 
 func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {
+	if _, root := c.getConfirmedRoot(); root.Directory == nil {
+		return nil, c.newUnconfirmedError()
+	}
 	current := c.getRoster()
 	if current == nil {
 		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its roster yet", c.config.AdvertiseAddress)
@@ -53,9 +57,9 @@ func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPage
 
 func (c *coordinator) readHistoryPage(_ context.Context, request *wire.HistoryPageRequest) (page *wire.HistoryPage, err error) {
 	// The state is read first, so that the observations are at least as new as its last observation time.
-	group, root := c.getRoot()
+	group, root := c.getConfirmedRoot()
 	if root.Directory == nil {
-		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has no uptime history yet", c.config.AdvertiseAddress)
+		return nil, c.newUnconfirmedError()
 	}
 	err = group.View(func(reader pebble.Reader) (err error) {
 		page, err = catalog.ReadHistoryPage(reader, request.Cursor, historyPageBytes)

@@ -18,7 +18,7 @@ const (
 // history cannot serve as leader, so it is not preferred as one.
 func (c *coordinator) applyMemberships(ctx context.Context) error {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)) {
-		_, root := c.getRoot()
+		_, root := c.getConfirmedRoot()
 		readiness := map[string]bool{c.config.AdvertiseAddress: c.getRoster() != nil}
 		for _, group := range c.host.ListGroups() {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {

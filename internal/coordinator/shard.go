@@ -70,7 +70,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
-		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
+		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

@@ -112,7 +112,9 @@ func TestDeleteReachesCachesAndOfflineHolders(t *testing.T) {
 }
 
 func TestReadsContinueWithoutCoordinators(t *testing.T) {
-	cluster := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount = 3 })
+	// The second gateway keeps running, and confirms the directory of the first after its restart.
+	cluster := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount, options.GatewayCount = 3, 2 })
+	cluster.client = cluster.connect(cluster.Manifest().Gateways[0])
 	file := cluster.upload(makeContent(100_000))
 	coordinators := cluster.listNodes(localcluster.RoleCoordinator)
 	for _, name := range coordinators {

@@ -139,7 +139,7 @@ func TestStoredClustersOpen(t *testing.T) {
 func checkStoredCluster(t *testing.T, path string) {
 	archive, directory := mustSucceed(zip.OpenReader(path))(t), t.TempDir()
 	defer archive.Close()
-	c := &testCluster{t: t, options: localcluster.Options{Directory: directory, Executable: executable, GatewayCacheBytes: -1}}
+	c := &testCluster{t: t, options: localcluster.Options{Directory: directory, Executable: executable, GatewayCacheBytes: -1, PublicRead: true}}
 	c.require(os.CopyFS(directory, archive))
 	requireStoredHistory(t, filepath.Join(directory, "nodes", "coordinator-0", "groups", "group-0"))
 	reserveStoredPorts(t)
@@ -150,7 +150,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.waitUntilReadable(storedLateFile)
 	c.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
 
-	// The gateway finds files with its cached directory and the packs alone.
+	// The gateway serves public reads with its cached directory and the packs alone.
 	c.forNodes(c.KillNode, "coordinator-0", "gateway-0")
 	c.forNodes(c.StartNode, "gateway-0")
 	c.waitUntilReadable(storedFiles...)

@@ -4,6 +4,8 @@
 //   - No byte leaves the package before every byte of its response is verified.
 //   - Each read establishes for itself that the file exists, from a cached location under a valid lease or from a
 //     lookup. Only then may it use cached bytes or join a fetch, so neither can reveal a deleted file.
+//   - A read fails for lack of holders only after a current location has failed, or every online peer was asked.
+//   - A delete by hash succeeds only after every registered gateway has stored its tombstone.
 //   - An upload is acknowledged only after its synced copies meet the acknowledgement rule and its record is committed.
 //
 // All methods of Gateway are safe for concurrent use.
@@ -70,6 +72,11 @@ type Config struct {
 	Key     crypt.Key
 	Peers   Peers
 	Cluster Cluster
+	// Address is this gateway's address in the directory, and GetGateway returns a caller for another's.
+	Address    string
+	GetGateway func(address string) link.Caller
+	// TombstonePath is the file that keeps the confirmed deletes across restarts.
+	TombstonePath string
 	// SpoolDirectory holds large uploads and responses. New removes the spool files that it finds there.
 	SpoolDirectory string
 	// CacheBytes bounds the cache of bodies and locations. Zero disables both.

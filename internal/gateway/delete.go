@@ -3,17 +3,26 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// deleteTimeout outlasts the lease of an unreachable gateway.
-const deleteTimeout = 30 * time.Second
+const (
+	// deleteTimeout outlasts the lease of an unreachable gateway.
+	deleteTimeout = 30 * time.Second
+	// deleteConfirmationTimeout outlasts one failed request for a lease, and its retry.
+	deleteConfirmationTimeout = 1500 * time.Millisecond
+	leasePollInterval         = 10 * time.Millisecond
+)
 
-// Delete deletes a file by hash. It fails with ErrReferenced while names refer to the file.
+// Delete deletes a file by hash, and returns nil once no gateway can serve it. It fails with ErrDeletePending while a
+// registered gateway has not confirmed that, even if the file is absent, and with ErrReferenced while names refer to it.
 func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err error) {
 	id := g.key.ComputeFileID(sha256)
 	shard, err := g.getFileShard(ctx, id)
@@ -23,9 +32,12 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	for {
-		found, err = shard.deleteCurrentVersion(ctx, id)
+		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
 		switch link.GetCode(err) {
 		case link.CodeOK:
+			if err := g.collectConfirmations(ctx, id, deleted); err != nil {
+				return found, fmt.Errorf("%w: %w", ErrDeletePending, err)
+			}
 			return found, nil
 		case link.CodeAborted:
 		case link.CodeConflict:
@@ -38,13 +50,80 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 
 // deleteCurrentVersion names the version that it deletes, so that a retried request which is still in a connection's
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
-func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, err error) {
+// deleted is the generation that this call or an earlier one deleted, or nil if the catalog has no record of one.
+func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted *wire.FileVersion, err error) {
 	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
-	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: &wire.FileVersion{
-		VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion,
-	}})
-	return answer.GetFound(), err
+	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
+	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected})
+	if current.Found {
+		return answer.GetFound(), expected, err
+	}
+	return answer.GetFound(), current.Deleted, err
+}
+
+// collectConfirmations asks every registered gateway to confirm a delete. It keeps no state, so a repeated delete gets
+// the same guarantee through any gateway and from any leader.
+func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted *wire.FileVersion) error {
+	// This gateway's directory may lack a gateway that has just registered. An empty update is a linearizable read.
+	directoryContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	directory, err := wire.UpdateDirectory.Call(directoryContext, g.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	if err != nil {
+		return fmt.Errorf("list the registered gateways: %w", err)
+	}
+	request := &wire.ConfirmDeleteRequest{FileId: id[:]}
+	if deleted != nil {
+		request.Tombstone = &wire.Tombstone{Epoch: directory.Epoch, FileId: id[:], VolumeId: deleted.VolumeId, Generation: deleted.Generation}
+	}
+	ctx, cancel = context.WithTimeout(ctx, deleteConfirmationTimeout)
+	defer cancel()
+	failures := make([]error, len(directory.GatewayAddresses))
+	var calls sync.WaitGroup
+	for index, address := range directory.GatewayAddresses {
+		calls.Go(func() { failures[index] = g.requestConfirmation(ctx, address, request) })
+	}
+	calls.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return fmt.Errorf("%d of %d gateways did not confirm: %w", len(failures), len(directory.GatewayAddresses), failures[0])
+	}
+	return nil
+}
+
+func (g *Gateway) requestConfirmation(ctx context.Context, address string, request *wire.ConfirmDeleteRequest) (err error) {
+	if address == g.address {
+		_, err = g.confirmDelete(ctx, request)
+	} else {
+		_, err = wire.ConfirmDelete.Call(ctx, g.getGateway(address), request)
+	}
+	if err != nil {
+		return fmt.Errorf("gateway %s: %w", address, err)
+	}
+	return nil
+}
+
+// confirmDelete stores the tombstone and waits for the shard's lease. DeleteFile has returned, so any lease that is
+// valid now includes the delete.
+func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDeleteRequest) (*wire.Empty, error) {
+	id, err := crypt.ParseFileID(request.FileId)
+	if err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%w", err)
+	}
+	if request.Tombstone != nil {
+		if err := g.storeTombstones(request.Tombstone); err != nil {
+			return nil, err
+		}
+	}
+	shard, err := g.getFileShard(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for !shard.hasLease() {
+		if !syncutil.Sleep(ctx, leasePollInterval) {
+			return nil, link.Errorf(link.CodeUnavailable, "no lease of shard %d: %w", shard.index, ctx.Err())
+		}
+	}
+	return &wire.Empty{}, nil
 }

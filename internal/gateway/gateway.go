@@ -47,7 +47,13 @@ type Gateway struct {
 	maxFileBytes int64
 	sizeScale    float64
 
+	address       string
+	getGateway    func(address string) link.Caller
 	getCacheOwner func(key uint64) link.Caller
+
+	tombstones *tombstoneLog
+	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
+	hasAskedForTombstones chan struct{}
 
 	cache     *cache
 	spool     *spool
@@ -72,8 +78,8 @@ type Gateway struct {
 
 // New starts a gateway. It does not wait for the coordinators.
 func New(config Config) (*Gateway, error) {
-	if config.Peers == nil || config.Cluster == nil || config.SpoolDirectory == "" {
-		return nil, errors.New("gateway configuration needs Peers, Cluster and SpoolDirectory")
+	if config.Peers == nil || config.Cluster == nil || config.GetGateway == nil || config.SpoolDirectory == "" || config.TombstonePath == "" {
+		return nil, errors.New("gateway configuration needs Peers, Cluster, GetGateway, SpoolDirectory and TombstonePath")
 	}
 	if config.CacheBytes < 0 || config.MaxFileBytes < 0 || config.SpoolBytes < 0 {
 		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and SpoolBytes %d; expected no negative value",
@@ -86,6 +92,8 @@ func New(config Config) (*Gateway, error) {
 		key:               config.Key,
 		peers:             config.Peers,
 		cluster:           config.Cluster,
+		address:           config.Address,
+		getGateway:        config.GetGateway,
 		getCacheOwner:     config.GetCacheOwner,
 		logger:            cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
@@ -98,7 +106,11 @@ func New(config Config) (*Gateway, error) {
 		writeBuffers:      semaphore.NewWeighted(writeBufferBytes),
 		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),
 	}
-	var err error
+	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
+	err := g.tombstones.loadFile()
+	if err != nil {
+		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
+	}
 	if g.spool, err = openSpool(config.SpoolDirectory, cmp.Or(config.SpoolBytes, max(defaultSpoolBytes, 2*g.maxFileBytes))); err != nil {
 		return nil, err
 	}
@@ -118,6 +130,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(func() {
 		if directory, err := g.cluster.WaitForDirectory(g.ctx); err == nil {
 			g.startShards(directory)
+			g.copyTombstones()
 		}
 	})
 	return g, nil
@@ -131,9 +144,11 @@ func (g *Gateway) Close() {
 	g.cache.close()
 }
 
-// RegisterHandlers serves CopyFiles and ReadSegment on mux, which only servers may reach.
+// RegisterHandlers serves the methods for other servers on mux, which only they may reach.
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copyFiles)
+	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
+	wire.ListTombstones.Handle(mux, g.listTombstones)
 	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
 }
 

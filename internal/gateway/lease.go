@@ -82,10 +82,12 @@ func (g *Gateway) countLeases() (count int64) {
 // watchDeletes applies the shard's deletes and renews the lease until the gateway closes.
 func (s *shard) watchDeletes() {
 	g, gatewayID := s.gateway, rand.Uint64()
+	var historyPosition []byte
 	for g.ctx.Err() == nil {
 		// Only this goroutine writes epoch and deleteCount.
 		request := &wire.WatchDeletesRequest{
 			Shard: s.index, GatewayId: gatewayID, Epoch: s.epoch, DeleteCount: s.deleteCount, Immediate: !s.hasLease(),
+			HistoryPosition: historyPosition,
 		}
 		timeout := watchTimeout
 		if request.Immediate {
@@ -96,6 +98,9 @@ func (s *shard) watchDeletes() {
 		answer, err := wire.WatchDeletes.Call(ctx, s.getLeader(), request)
 		cancel()
 		if err == nil {
+			if len(answer.HistoryPosition) > 0 {
+				historyPosition = answer.HistoryPosition
+			}
 			s.applyDeletes(answer)
 			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
 			if s.isLeaderUnreachable.Swap(false) {
@@ -150,6 +155,10 @@ func (s *shard) getTombstone(id crypt.FileID) tombstone {
 
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
 func (s *shard) isDeleted(file *location) bool {
+	key := tombstoneKey{s.gateway.cluster.GetDirectory().GetEpoch(), file.id, file.volumeID}
+	if s.gateway.tombstones.coversGeneration(key, file.generation) {
+		return true
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	latest := s.getTombstone(file.id)

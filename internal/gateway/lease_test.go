@@ -15,8 +15,13 @@ import (
 
 func deleteFile(t *testing.T, g *Gateway, file testFile) {
 	t.Helper()
-	if found, err := g.Delete(t.Context(), file.sha256); !found || err != nil {
-		t.Fatalf("Delete returned %t, %v", found, err)
+	expectDelete(t, g, file, true, nil)
+}
+
+func expectDelete(t *testing.T, g *Gateway, file testFile, expectedFound bool, expected error) {
+	t.Helper()
+	if found, err := g.Delete(t.Context(), file.sha256); found != expectedFound || !errors.Is(err, expected) {
+		t.Fatalf("Delete returned %t, %v; expected %t, %v", found, err, expectedFound, expected)
 	}
 }
 
@@ -50,17 +55,17 @@ func TestDeleteDuringFetchHidesFileFromLaterReads(t *testing.T) {
 }
 
 func TestDeleteDuringLookupHidesFileFromLaterReads(t *testing.T) {
-	for name, hasLease := range map[string]bool{"lease": true, "no_lease": false} {
+	for name, deleteResult := range map[string]error{"lease": nil, "no_lease": ErrDeletePending} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				file := c.addFile(1, 100, 1)
-				c.isWatchStopped.Store(!hasLease)
+				c.isWatchStopped.Store(name == "no_lease")
 				time.Sleep(2 * mockLease)
 				c.lookupDelay.Store(int64(20 * time.Millisecond))
 				var earlier sync.WaitGroup
 				earlier.Go(func() { _, _ = readRange(t.Context(), g, file, 0, -1) })
 				synctest.Wait()
-				deleteFile(t, g, file)
+				expectDelete(t, g, file, true, deleteResult)
 				expectRead(t, g, file, ErrNotFound)
 				earlier.Wait()
 				expectRead(t, g, file, ErrNotFound)
@@ -117,7 +122,7 @@ func TestExpiredLeaseRequiresConfirmation(t *testing.T) {
 		expectRead(t, g, deleted, nil)
 		expectRead(t, g, kept, nil)
 		c.isWatchStopped.Store(true)
-		deleteFile(t, g, deleted)
+		expectDelete(t, g, deleted, true, ErrDeletePending)
 		expectRead(t, g, deleted, ErrNotFound)
 		if !expectRead(t, g, kept, nil) {
 			t.Error("a confirmed file was not served from the cache")

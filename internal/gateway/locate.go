@@ -27,7 +27,7 @@ const (
 	maxClaims = 128
 )
 
-// locator finds files by asking every online peer, for use when no coordinator answers.
+// locator finds files by asking every online peer, for use when the catalog gives no current answer.
 type locator struct {
 	gateway  *Gateway
 	searches chan *search
@@ -64,7 +64,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 	var claims []claim
 	var verified *location
 	isComplete, checkedCount := false, 0
-	for ctx.Err() == nil && !isComplete && (verified == nil || key.mode == lookupFresh || len(pending.claims) > 0) {
+	for ctx.Err() == nil && !isComplete && (verified == nil || key.mode != lookupFast || len(pending.claims) > 0) {
 		// Take every claim that has arrived before checking any, so that one fetch can hedge across them.
 		if len(pending.claims) == 0 && verified == nil && checkedCount < len(claims) {
 			verified, checkedCount = l.verifyClaims(ctx, shard, key.id, claims[checkedCount:]), len(claims)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,8 +63,11 @@ type lookupMode uint8
 const (
 	// lookupFast accepts any current answer, and during an outage the first holders that it finds.
 	lookupFast lookupMode = iota
-	// lookupFresh follows a failed fetch. It is linearizable, and during an outage asks every peer.
+	// lookupFresh follows a failed fetch. It is linearizable, and during an outage takes a replica's answer, or else
+	// asks every peer.
 	lookupFresh
+	// lookupPeers follows a failed fetch from a replica's answer, which may be stale. It only asks every peer.
+	lookupPeers
 )
 
 type lookupKey struct {
@@ -108,9 +112,13 @@ func (s *shard) lookUpFile(ctx context.Context, key lookupKey) (resolution, erro
 		}
 		mayBeOutdated := isFirst && !isNew &&
 			(errors.Is(pending.err, ErrNotFound) || (pending.result.isConfirmed && !s.isCurrent(pending.result.file)))
-		if !mayBeOutdated {
-			return pending.result, pending.err
+		if mayBeOutdated {
+			continue
 		}
+		if pending.err == nil && !pending.result.isConfirmed && s.isDeleted(pending.result.file) {
+			return resolution{}, fmt.Errorf("%w: the catalog did not answer, and the copies that were found are deleted", ErrUnavailable)
+		}
+		return pending.result, pending.err
 	}
 }
 
@@ -148,6 +156,9 @@ func (file *location) refreshIfOld() {
 func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	g := s.gateway
 	g.metrics.lookups.Inc()
+	if key.mode == lookupPeers {
+		return s.resolveWithoutCatalog(key, nil)
+	}
 	query := catalogQuery{shard: s, id: key.id, cacheVersion: s.cacheVersion.Load()}
 	if key.mode == lookupFast {
 		query.unconfirmed = s.getCachedLocation(key.id)
@@ -162,11 +173,30 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 		return resolution{}, err
 	}
 	g.metrics.unconfirmedLookups.Inc()
-	if file = query.unconfirmed; file == nil || s.isDeleted(file) {
-		file = g.locator.locateFile(s, key)
+	resolved, fallbackErr := s.resolveWithoutCatalog(key, query.unconfirmed)
+	if fallbackErr != nil {
+		return resolution{}, fmt.Errorf("%w, and the catalog did not answer: %w", fallbackErr, err)
+	}
+	return resolved, nil
+}
+
+// resolveWithoutCatalog returns file or, if that is nil or deleted, the location that the peers report.
+func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution, error) {
+	g := s.gateway
+	// Deletes wait only for registered gateways.
+	if !slices.Contains(g.cluster.GetDirectory().GetGatewayAddresses(), g.address) {
+		return resolution{}, fmt.Errorf("%w: this gateway is not registered", ErrUnavailable)
+	}
+	select {
+	case <-g.hasAskedForTombstones:
+	case <-g.ctx.Done():
+		return resolution{}, fmt.Errorf("%w: the gateway is closed", ErrUnavailable)
 	}
 	if file == nil || s.isDeleted(file) {
-		return resolution{}, fmt.Errorf("%w: the catalog did not answer and no current copy was found: %w", ErrUnavailable, err)
+		file = g.locator.locateFile(s, key)
+	}
+	if file == nil {
+		return resolution{}, fmt.Errorf("%w: no current copy was found", ErrUnavailable)
 	}
 	s.cacheLocation(file)
 	return resolution{file: file}, nil
@@ -230,7 +260,7 @@ func (q *catalogQuery) run(mode lookupMode) (*location, error) {
 			case answer.isLinearized || (mode == lookupFast && s.isCurrent(file)):
 				return file, nil
 			default:
-				if q.unconfirmed == nil || file.deleteCount >= q.unconfirmed.deleteCount {
+				if q.isBetterFallback(file) {
 					q.unconfirmed = file
 				}
 				if !isLinearized {
@@ -241,6 +271,13 @@ func (q *catalogQuery) run(mode lookupMode) (*location, error) {
 		}
 	}
 	return nil, &leaderError{method: wire.Lookup.Name, shard: s.index, cause: failure}
+}
+
+// isBetterFallback reports whether a replica's answer replaces q.unconfirmed. A location that peers reported stays,
+// because the search may have followed the failure of this same answer.
+func (q *catalogQuery) isBetterFallback(file *location) bool {
+	best := q.unconfirmed
+	return best == nil || q.shard.isDeleted(best) || (best.isFromCatalog && file.deleteCount >= best.deleteCount)
 }
 
 func (q *catalogQuery) getTimeout() time.Duration {

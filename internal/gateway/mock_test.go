@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,12 +201,14 @@ type mockCluster struct {
 	stableHolders  uint64
 	latePeerIDs    []uint64
 	getGroup       func(peerID uint64) int32
+	// gateways has the registered gateways, by address.
+	gateways map[string]*mockNode
 }
 
 func newMockCluster(peerCount int) *mockCluster {
 	c := &mockCluster{
 		key: crypt.Key{1}, records: map[crypt.FileID]mockRecord{}, deleted: make(chan struct{}, 1),
-		getGroup: func(peerID uint64) int32 { return int32(peerID) },
+		getGroup: func(peerID uint64) int32 { return int32(peerID) }, gateways: map[string]*mockNode{},
 	}
 	for index := range peerCount {
 		c.peers = append(c.peers, newMockPeer(uint64(index+1)))
@@ -237,6 +243,9 @@ func newMockCluster(peerCount int) *mockCluster {
 			return response, err
 		})
 	}
+	wire.UpdateDirectory.Handle(c.leader.mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
+		return c.GetDirectory(), nil
+	})
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
 	wire.DeleteFile.Handle(c.leader.mux, c.deleteFile)
 	wire.BeginUpload.Handle(c.leader.mux, c.beginUpload)
@@ -274,7 +283,15 @@ func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
 }
 
 func (c *mockCluster) GetDirectory() *wire.Directory {
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways))}
+}
+
+func (c *mockCluster) getGateway(address string) link.Caller {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.gateways[address]
 }
 
 func (c *mockCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
@@ -293,8 +310,14 @@ func (c *mockCluster) readRecord(id []byte, isFollower bool) *wire.LookupRespons
 	if isFollower && c.frozenRecords != nil {
 		record, deleteCount = c.frozenRecords[crypt.FileID(id)], 0
 	}
+	var deleted *wire.FileVersion
+	for _, entry := range c.deletes[:deleteCount] {
+		if !record.isCommitted && bytes.Equal(entry.File.FileId, id) {
+			deleted = &wire.FileVersion{VolumeId: entry.VolumeId, Generation: entry.File.Generation}
+		}
+	}
 	return &wire.LookupResponse{
-		Found: record.isCommitted, VolumeId: mockVolumeID, File: record.entry,
+		Found: record.isCommitted, VolumeId: mockVolumeID, File: record.entry, Deleted: deleted,
 		PeerIds: record.peerIDs, OtherPeerIds: record.otherPeerIDs, DeleteCount: uint64(deleteCount), StableHolders: c.stableHolders,
 	}
 }
@@ -477,10 +500,17 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 		config.Cluster = c
 	}
 	config.Metrics, config.Logger = prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
+	node := &mockNode{mux: link.NewMux()}
+	c.mutex.Lock()
+	config.Address = cmp.Or(config.Address, fmt.Sprint("gateway-", len(c.gateways)))
+	c.gateways[config.Address] = node
+	c.mutex.Unlock()
+	config.GetGateway, config.TombstonePath = c.getGateway, cmp.Or(config.TombstonePath, filepath.Join(t.TempDir(), "tombstones"))
 	g, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
+	g.RegisterHandlers(node.mux)
 	t.Cleanup(func() {
 		g.Close()
 		for name, reserved := range map[string]*budget{"spool": &g.spool.space, "response": &g.responseMemory, "upload": &g.uploadMemory} {

@@ -124,21 +124,35 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, offset, leng
 	startedAt := time.Now()
 	err = g.fetchContent(ctx, resolved, sha256, content)
 	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
-		// Each reader repeats the lookup itself: a "not found" inside a shared fetch could predate a later reader.
-		isQuickFailure := time.Since(startedAt) < quickFailureTime
-		fresh, lookupErr := file.shard.lookUpFile(ctx, lookupKey{file.id, lookupFresh})
-		switch {
-		case errors.Is(lookupErr, ErrNotFound):
-			err = lookupErr
-		case lookupErr != nil:
-		case hasNewHolders(fresh.file, file) || (isQuickFailure && syncutil.Sleep(ctx, retryDelay)):
-			err = g.fetchContent(ctx, fresh, sha256, content)
-		}
+		err = g.retryFetch(ctx, file, sha256, content, err, time.Since(startedAt) < quickFailureTime)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return content, nil
+}
+
+// retryFetch follows a fetch from the location failed, which returned err. It ends with the holders of a current
+// location or of a search of all peers, so no stale location hides a holder. Each reader repeats the lookup itself: a
+// "not found" inside a shared fetch could predate a later reader.
+func (g *Gateway) retryFetch(ctx context.Context, failed *location, sha256 [32]byte, content *Content, err error, isQuickFailure bool) error {
+	for _, mode := range []lookupMode{lookupFresh, lookupPeers} {
+		fresh, lookupErr := failed.shard.lookUpFile(ctx, lookupKey{failed.id, mode})
+		switch {
+		case errors.Is(lookupErr, ErrNotFound):
+			return lookupErr
+		case lookupErr != nil:
+			return err
+		case hasNewHolders(fresh.file, failed) || (isQuickFailure && syncutil.Sleep(ctx, retryDelay)):
+			err = g.fetchContent(ctx, fresh, sha256, content)
+		}
+		mayBeStale := fresh.file.isFromCatalog && !fresh.isConfirmed
+		if !mayBeStale || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+			break
+		}
+		failed = fresh.file
+	}
+	return err
 }
 
 func hasNewHolders(fresh, old *location) bool {
@@ -176,7 +190,7 @@ func (g *Gateway) readCachedSegments(file *location, content *Content) bool {
 // fetchContent completes content from a response that equal reads share.
 func (g *Gateway) fetchContent(ctx context.Context, resolved resolution, sha256 [32]byte, content *Content) error {
 	file := resolved.file
-	key := responseKey{sha256, content.offset, content.Length, file.volumeID, file.generation, len(file.holders), resolved.isConfirmed, content.origin}
+	key := responseKey{sha256, content.offset, content.Length, file.volumeID, file.generation, hashHolders(file.holders), resolved.isConfirmed, content.origin}
 	shared, err := g.awaitResponse(ctx, file, key)
 	if err != nil {
 		return err

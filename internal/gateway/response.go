@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,15 +16,25 @@ import (
 // maxInlineBytes is the size of the largest response that is built without a goroutine of its own.
 const maxInlineBytes = 256 << 10
 
-// responseKey identifies reads that can share a fetch. It includes the number of holders so that a read that knows
+// responseKey identifies reads that can share a fetch. It includes the set of holders so that a read that knows
 // of a new holder does not depend on a fetch that does not.
 type responseKey struct {
 	sha256               [32]byte
 	offset, length       int64
 	volumeID, generation uint64
-	holderCount          int
+	holderHash           uint64
 	isConfirmed          bool
 	origin               readOrigin
+}
+
+var holderHashSeed = maphash.MakeSeed()
+
+// hashHolders ignores the order of peerIDs.
+func hashHolders(peerIDs []uint64) (sum uint64) {
+	for _, peerID := range peerIDs {
+		sum += maphash.Comparable(holderHashSeed, peerID)
+	}
+	return sum
 }
 
 type responseTable struct {

@@ -13,7 +13,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/httpserver"
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/s3api"
 )
 
@@ -36,9 +35,9 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 	}))
 }
 
-func (d *daemon) newDashboard(pool *link.Pool) *dashboard.Dashboard {
+func (d *daemon) newDashboard() *dashboard.Dashboard {
 	return dashboard.New(dashboard.Config{
-		Cluster: d.cluster, GetGateway: func(address string) link.Caller { return pool.Get(address) }, Keyring: d.keyring,
+		Cluster: d.cluster, GetGateway: d.getGateway, Keyring: d.keyring,
 		SamplesPath: filepath.Join(d.config.DataDirectory, "samples.json"), Logger: d.config.Logger,
 	})
 }

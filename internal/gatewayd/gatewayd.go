@@ -1,7 +1,8 @@
 // Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
 // and the HTTP API.
 //
-// A gateway's data directory holds only a cached directory, spooled bodies and chart samples, so it can be wiped between runs.
+// A gateway's data directory holds only a cached directory, tombstones that other gateways have too, spooled bodies and
+// chart samples, so it can be wiped between runs.
 package gatewayd
 
 import (
@@ -78,6 +79,7 @@ type Config struct {
 // daemon holds the components of a running gateway.
 type daemon struct {
 	config    Config
+	pool      *link.Pool
 	keyring   *auth.Keyring
 	peers     *hub.Hub
 	names     *names.Store
@@ -124,16 +126,18 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
 	mux := link.NewMux()
-	d := &daemon{config: config, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1)}
+	d := &daemon{config: config, pool: pool, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1)}
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
-		PeerSendDelay: config.PeerSendDelay,
+		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed,
 	})
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
-		CachePath: filepath.Join(config.DataDirectory, "directory"), OnDirectory: d.applyDirectory, Logger: config.Logger,
+		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger,
+		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory,
 	})
 	defer d.cluster.Close()
+	wire.GetConfirmedDirectory.Handle(mux, d.getConfirmedDirectory)
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -148,7 +152,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
 	})
 	defer d.names.Close()
-	d.dashboard = d.newDashboard(pool)
+	d.dashboard = d.newDashboard()
 	metrics.MustRegister(d.dashboard)
 	endpoints := []endpoint{d.newEndpoint(d.newHTTPHandler(files, metrics), tlsConfig, httpListener)}
 	if config.S3Address != "" {
@@ -165,6 +169,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
 	config := gateway.Config{
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
+		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, TombstonePath: filepath.Join(d.config.DataDirectory, "tombstones"),
 		CacheBytes: d.config.CacheBytes, MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
 	}
 	if d.config.PartitionCache && d.config.CacheBytes > 0 {
@@ -207,8 +212,10 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	return group.Wait()
 }
 
+func (d *daemon) getGateway(address string) link.Caller { return d.pool.Get(address) }
+
+// applyDirectory receives directories that may be old. They serve only to reach peers and other servers.
 func (d *daemon) applyDirectory(directory *wire.Directory) {
-	d.keyring.SetDirectory(directory)
 	d.peers.SetDirectory(directory)
 	syncutil.Notify(d.directoryChanges)
 }

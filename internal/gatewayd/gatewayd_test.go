@@ -110,6 +110,7 @@ func TestGatewayRegistersAndRestartsWithoutCoordinator(t *testing.T) {
 	}
 	stopGateway()
 	stopCoordinator()
+	config.PublicRead = true
 	startService(t, runGateway)
-	testutil.WaitUntil(t, "the gateway is ready from its cached directory", isReady)
+	testutil.WaitUntil(t, "the gateway is ready for public reads from its cached directory", isReady)
 }

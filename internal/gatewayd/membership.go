@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -51,8 +52,17 @@ func (d *daemon) registerGateway(ctx context.Context) error {
 	return err
 }
 
-// detectReadiness sets isReady once the directory is known and the number of online peers has stopped rising. Until
-// then, a restarted gateway would fail reads that another gateway can serve.
+func (d *daemon) isDirectoryConfirmed() bool { return d.cluster.GetConfirmedDirectory() != nil }
+
+func (d *daemon) getConfirmedDirectory(context.Context, *wire.Empty) (*wire.Directory, error) {
+	if !d.isDirectoryConfirmed() {
+		return nil, link.Errorf(link.CodeUnavailable, "gateway %s has not confirmed that its directory is current", d.config.AdvertiseAddress)
+	}
+	return d.cluster.GetConfirmedDirectory(), nil
+}
+
+// detectReadiness sets isReady once the number of online peers has stopped rising and, unless reads are public, the
+// directory is confirmed. Until then, a restarted gateway would fail reads that another gateway can serve.
 func (d *daemon) detectReadiness(ctx context.Context) {
 	directory, err := d.cluster.WaitForDirectory(ctx)
 	if err != nil {
@@ -68,6 +78,14 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 			break
 		}
 		previousCount = onlineCount
+	}
+	if !d.isDirectoryConfirmed() {
+		d.config.Logger.Warn("the directory may be old; requests with credentials get 503 until a coordinator quorum or a running server confirms it")
+	}
+	for !d.config.PublicRead && !d.isDirectoryConfirmed() {
+		if !syncutil.Sleep(ctx, readinessInterval) {
+			return
+		}
 	}
 	d.isReady.Store(true)
 	d.config.Logger.Info("gateway ready")

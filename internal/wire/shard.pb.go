@@ -77,7 +77,7 @@ func (CopyReport_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_wire_shard_proto_rawDescGZIP(), []int{12, 0}
 }
 
-// LookupRequest finds a file. Any replica reports a file that it has; only the leader reports an absent one.
+// LookupRequest finds a file. Any confirmed replica reports a file that it has; only the leader reports an absent one.
 type LookupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -153,8 +153,10 @@ type LookupResponse struct {
 	// Bit n is set if peer_ids[n] is one of the most stable peers, which reads avoid while others can serve.
 	StableHolders    uint64 `protobuf:"varint,7,opt,name=stable_holders,json=stableHolders,proto3" json:"stable_holders,omitempty"`
 	ReferenceVersion uint64 `protobuf:"varint,8,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a file that is not found: its deleted generation, while the catalog has a record of it.
+	Deleted       *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -243,7 +245,14 @@ func (x *LookupResponse) GetReferenceVersion() uint64 {
 	return 0
 }
 
-// LookupBatchRequest reads a coordinator's replicas without confirming that they are current.
+func (x *LookupResponse) GetDeleted() *FileVersion {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+// LookupBatchRequest reads a coordinator's confirmed replicas, which may lag behind their leaders.
 type LookupBatchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -1131,9 +1140,11 @@ type WatchDeletesRequest struct {
 	Epoch       uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	DeleteCount uint64 `protobuf:"varint,4,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
 	// True answers without waiting; a gateway without a lease sets it.
-	Immediate     bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Immediate bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	// That of the latest response. A position that the shard's history lacks shows a rollback.
+	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchDeletesRequest) Reset() {
@@ -1201,6 +1212,13 @@ func (x *WatchDeletesRequest) GetImmediate() bool {
 	return false
 }
 
+func (x *WatchDeletesRequest) GetHistoryPosition() []byte {
+	if x != nil {
+		return x.HistoryPosition
+	}
+	return nil
+}
+
 type WatchDeletesResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1210,9 +1228,11 @@ type WatchDeletesResponse struct {
 	// True when the deletes cannot be listed: the gateway drops everything that it cached from this shard.
 	DropAll bool `protobuf:"varint,4,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
 	// Counted from when the gateway sent the request, and valid once it has applied this response.
-	LeaseMs       int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// An encoded HistoryPosition.
+	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchDeletesResponse) Reset() {
@@ -1278,6 +1298,13 @@ func (x *WatchDeletesResponse) GetLeaseMs() int64 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *WatchDeletesResponse) GetHistoryPosition() []byte {
+	if x != nil {
+		return x.HistoryPosition
+	}
+	return nil
 }
 
 type ListCopiesResponse struct {
@@ -1628,7 +1655,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xa9\x02\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xdf\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1637,7 +1664,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0eother_peer_ids\x18\x05 \x03(\x06R\fotherPeerIds\x12!\n" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
-	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\"P\n" +
+	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
+	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x19\n" +
@@ -1720,20 +1748,22 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\treference\x18\x03 \x01(\fR\treference\x126\n" +
 	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"*\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"\xa1\x01\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"\xcc\x01\n" +
 	"\x13WatchDeletesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x04 \x01(\x04R\vdeleteCount\x12\x1c\n" +
-	"\timmediate\x18\x05 \x01(\bR\timmediate\"\xb7\x01\n" +
+	"\timmediate\x18\x05 \x01(\bR\timmediate\x12)\n" +
+	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"\xe2\x01\n" +
 	"\x14WatchDeletesResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x120\n" +
 	"\x05files\x18\x03 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\x12\x19\n" +
 	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
-	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\"W\n" +
+	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12)\n" +
+	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"W\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
 	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\"s\n" +
@@ -1809,17 +1839,18 @@ var file_wire_shard_proto_goTypes = []any{
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
-	8,  // 1: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
-	13, // 2: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
-	0,  // 3: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
-	5,  // 4: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	23, // 5: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	19, // 6: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 1: holdfast.wire.LookupResponse.deleted:type_name -> holdfast.wire.FileVersion
+	8,  // 2: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
+	13, // 3: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
+	0,  // 4: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
+	5,  // 5: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
+	23, // 6: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	19, // 7: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }

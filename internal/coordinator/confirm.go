@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// getConfirmedRoot is getRoot for answers and decisions. The state's Directory is nil while the replica's disk may be old.
+func (c *coordinator) getConfirmedRoot() (*consensus.Group, catalog.RootState) {
+	if group := c.host.GetGroup(wire.RootGroup); group == nil || !group.IsConfirmed() {
+		return group, catalog.RootState{}
+	}
+	return c.getRoot()
+}
+
+func (c *coordinator) getConfirmedDirectory(context.Context, *wire.Empty) (*wire.Directory, error) {
+	_, root := c.getConfirmedRoot()
+	if root.Directory == nil {
+		return nil, c.newUnconfirmedError()
+	}
+	return root.Directory, nil
+}
+
+func (c *coordinator) newUnconfirmedError() error {
+	return link.Errorf(link.CodeUnavailable, "coordinator %s has not confirmed that its disk is current", c.config.AdvertiseAddress)
+}
