@@ -45,6 +45,8 @@ type Options struct {
 	SendDelay time.Duration
 	// OnOpen, if set, is called before the first frame is read. It must not block.
 	OnOpen func(*Conn)
+	// DialSocket, if set, replaces the direct TCP connection of Dial.
+	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Conn is a connection on which both sides make calls.

@@ -55,10 +55,17 @@ func Dial(ctx context.Context, address string, config *tls.Config, options Optio
 	return conn, nil
 }
 
+func (o *Options) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	if o.DialSocket != nil {
+		return o.DialSocket(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 func connect(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := options.dialSocket(ctx, address)
 	if err != nil {
 		return nil, newTransportError("connect to %s: %w", address, err)
 	}
