@@ -154,13 +154,11 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	deleteCount := s.shard.getDeleteCount()
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
 	if err != nil {
 		return false, err
 	}
-	s.shard.clearTombstone(s.id, deleteCount)
 	return result.GetCommitUpload().GetCreated(), nil
 }
 
