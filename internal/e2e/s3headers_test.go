@@ -23,7 +23,7 @@ func TestS3CachesRevalidateLinksAndPublicReads(t *testing.T) {
 	mustSucceed(c.clients[0].PutObject(ctx, &s3.PutObjectInput{Bucket: s3Bucket, Key: new("logo"), CacheControl: new("max-age=60")}))(t)
 	link := mustSucceed(c.client.CreateLink(ctx, client.Name{Bucket: *s3Bucket, Key: "photo"}, client.LinkOptions{}))(t)
 	for target, expected := range map[string]string{
-		link.URL: "no-cache", c.access.Endpoints[0] + "/archive/photo": "no-cache", c.access.Endpoints[0] + "/archive/logo": "max-age=60",
+		link.URL: "private, no-cache", c.access.Endpoints[0] + "/archive/photo": "no-cache", c.access.Endpoints[0] + "/archive/logo": "max-age=60",
 	} {
 		response := mustSucceed(http.DefaultClient.Do(mustSucceed(http.NewRequestWithContext(ctx, http.MethodGet, target, nil))(t)))(t)
 		c.require(response.Body.Close())

@@ -10,8 +10,8 @@ import (
 
 // Backend is the storage behind the API. Its errors wrap those of package gateway.
 type Backend interface {
-	// Put stores body, whose length is sizeHint, or unknown when that is -1.
-	Put(ctx context.Context, body io.Reader, sizeHint int64) (StoredFile, error)
+	// Put stores body, whose length is sizeHint, or unknown when that is -1. It stores nothing if verify fails.
+	Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error)
 	Stat(ctx context.Context, sha256 [32]byte) (size int64, err error)
 	// Read returns verified bytes. A length of -1 means the rest of the file.
 	Read(ctx context.Context, sha256 [32]byte, offset, length int64) (Content, error)
@@ -43,12 +43,15 @@ func NewGatewayBackend(files *gateway.Gateway) Backend { return gatewayBackend{f
 
 type gatewayBackend struct{ *gateway.Gateway }
 
-func (b gatewayBackend) Put(ctx context.Context, body io.Reader, sizeHint int64) (StoredFile, error) {
+func (b gatewayBackend) Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error) {
 	upload, err := b.Receive(ctx, body, sizeHint)
 	if err != nil {
 		return StoredFile{}, err
 	}
 	defer upload.Close()
+	if err := verify(upload.SHA256); err != nil {
+		return StoredFile{}, err
+	}
 	created, err := b.Store(ctx, upload, nil)
 	return StoredFile{SHA256: upload.SHA256, Size: upload.Size, Created: created}, err
 }

@@ -98,3 +98,24 @@ func TestProgressResetsUploadTimeout(t *testing.T) {
 		expectStatus(t, connection, 201)
 	})
 }
+
+// A socket's send buffer takes megabytes at once, and takes more only when the client has read a third of them.
+func TestSteadyDownloadThroughLargeBufferCompletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileBytes, bufferBytes, bytesPerSecond = 16 << 20, 4 << 20, 9000
+		backend := &memoryBackend{}
+		path := backend.addFile(make([]byte, fileBytes))
+		connection := startServerOn(t, testutil.NewPipeListener(), Config{Backend: backend}).sendHead("GET", path, writerToken, 0)
+		testutil.RequireNoError(t, connection.SetDeadline(time.Time{}))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		testutil.RequireNoError(t, err)
+		receivedBytes, err := io.CopyN(io.Discard, response.Body, bufferBytes)
+		for count := int64(0); err == nil; receivedBytes += count {
+			time.Sleep(bufferBytes / 3 * time.Second / bytesPerSecond)
+			count, err = io.CopyN(io.Discard, response.Body, bufferBytes/3)
+		}
+		if receivedBytes != fileBytes {
+			t.Errorf("received %d bytes and then %v; expected %d", receivedBytes, err, fileBytes)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -33,6 +34,9 @@ var errorStatuses = []struct {
 	{names.ErrInvalidBucket, http.StatusBadRequest, "invalid_name"},
 	{names.ErrInvalidKey, http.StatusBadRequest, "invalid_name"},
 	{names.ErrKeyTooLong, http.StatusBadRequest, "invalid_name"},
+	{httpheader.ErrInvalidDigest, http.StatusBadRequest, "invalid_hash"},
+	{httpheader.ErrDigestMismatch, http.StatusBadRequest, "hash_mismatch"},
+	{httpheader.ErrLengthRequired, http.StatusLengthRequired, "length_required"},
 	{gateway.ErrReferenced, http.StatusConflict, "referenced"},
 	{gateway.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{gateway.ErrIncompleteBody, http.StatusBadRequest, "incomplete_body"},
@@ -50,28 +54,36 @@ func newError(status int, code, format string, args ...any) *client.Error {
 	return &client.Error{StatusCode: status, Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-func (h *Handler) classifyError(request *http.Request, err error) *client.Error {
+func (h *Handler) classifyError(current exchange, err error) *client.Error {
 	if response, ok := errors.AsType[*client.Error](err); ok {
 		return response
 	}
+	request := current.request
 	for _, entry := range errorStatuses {
 		if errors.Is(err, entry.err) {
-			return newError(entry.status, entry.code, "%v", err)
+			message := err.Error()
+			if entry.status == http.StatusServiceUnavailable || errors.Is(err, gateway.ErrIncompleteBody) {
+				_, tokenErr := h.authenticateRequest(request)
+				message = h.redactor.RedactError(h.config.Logger, current.requestID, err, tokenErr == nil)
+			}
+			return newError(entry.status, entry.code, "%s", message)
 		}
 	}
 	// An unclassified error may name server paths, so only the log has it.
-	h.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "error", err)
+	h.config.Logger.Error("request failed", "request_id", current.requestID, "method", request.Method, "path", request.URL.Path, "error", err)
 	return newError(http.StatusInternalServerError, "internal", "internal error; see the gateway's log")
 }
 
 // writeError answers with err and returns the status to record.
 func (h *Handler) writeError(current exchange, err error) int {
-	response := h.classifyError(current.request, err)
+	response := h.classifyError(current, err)
 	header := current.writer.Header()
 	header.Set(client.ErrorCodeHeader, response.Code)
 	switch response.StatusCode {
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", retryAfterSeconds)
+	case http.StatusUnsupportedMediaType:
+		header.Set("Accept-Encoding", "identity")
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", `Bearer realm="holdfast"`)
 	}
@@ -92,7 +104,6 @@ func (h *Handler) writeJSON(current exchange, status int, value any) int {
 	header := current.writer.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Cache-Control", "no-store")
 	header["X-Content-Type-Options"] = noSniffValue
 	current.writer.WriteHeader(status)
 	// A write fails only when the client is gone.

@@ -71,7 +71,7 @@ func (b *memoryBackend) findFile(hash [32]byte) ([]byte, error) {
 	return nil, gateway.ErrNotFound
 }
 
-func (b *memoryBackend) Put(ctx context.Context, body io.Reader, _ int64) (StoredFile, error) {
+func (b *memoryBackend) Put(ctx context.Context, body io.Reader, _ int64, verify func([32]byte) error) (StoredFile, error) {
 	content, err := io.ReadAll(body)
 	if err != nil {
 		return StoredFile{}, fmt.Errorf("%w: %w", gateway.ErrIncompleteBody, err)
@@ -82,6 +82,9 @@ func (b *memoryBackend) Put(ctx context.Context, body io.Reader, _ int64) (Store
 		}
 	}
 	hash := sha256.Sum256(content)
+	if err := verify(hash); err != nil {
+		return StoredFile{}, err
+	}
 	_, existed := b.files.Swap(hash, content)
 	return StoredFile{hash, int64(len(content)), !existed}, b.Err
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/httperror"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 )
 
 const filesPath = "/v1/files"
@@ -50,8 +53,10 @@ const (
 
 // exchange is one request and its response.
 type exchange struct {
-	writer  http.ResponseWriter
-	request *http.Request
+	writer    http.ResponseWriter
+	request   *http.Request
+	requestID string
+	query     url.Values
 	// hashText is the path's hash in lower case, on routes that have one; sha256 is its value.
 	hashText string
 	sha256   [32]byte
@@ -62,6 +67,13 @@ type operation struct {
 	permission permission
 	serve      func(exchange) (int, error)
 	metrics    *operationMetrics
+	// parameters lists the valid query parameters, unless ignoresQuery is set.
+	parameters   []string
+	ignoresQuery bool
+	// honoursHeader, which may be nil, is the argument of checkChangeHeaders.
+	honoursHeader func(name string) bool
+	// hasValidators is set for a read that evaluates preconditions.
+	hasValidators bool
 }
 
 // route maps the methods of one path to operations. HEAD uses get.
@@ -73,13 +85,16 @@ type route struct {
 
 // Handler serves the API.
 type Handler struct {
-	config                 Config
-	fileRoute, copiesRoute *route
-	fixedRoutes            map[string]*route
-	nameRoutes             map[string]*route
-	unroutedMetrics        *operationMetrics
-	metricsHandler         http.Handler
-	cacheControl           []string
+	config    Config
+	fileRoute *route
+	// subresourceRoutes has the routes below a file's path.
+	subresourceRoutes map[string]*route
+	fixedRoutes       map[string]*route
+	nameRoutes        map[string]*route
+	unroutedMetrics   *operationMetrics
+	metricsHandler    http.Handler
+	cacheControl      []string
+	redactor          httperror.Redactor
 }
 
 // NewHandler returns a Handler and registers its metrics.
@@ -93,18 +108,28 @@ func NewHandler(config Config) *Handler {
 	}
 	metrics := newRequestMetrics(config.Metrics)
 	define := func(name string, permission permission, serve func(exchange) (int, error)) *operation {
-		return &operation{permission, serve, metrics.bindOperation(name)}
+		// No parameter can change what these reads return.
+		return &operation{permission: permission, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: permission != permissionWrite}
 	}
 	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
 		get: define("read", filePermission, h.serveRead), delete: define("delete", permissionWrite, h.serveDelete)}
-	h.copiesRoute = &route{hasHash: true, allow: "GET, HEAD", get: define("copies", permissionRead, h.serveCopies)}
+	h.subresourceRoutes = map[string]*route{}
+	addSubresource := func(name string, get *operation) {
+		h.subresourceRoutes[name] = &route{hasHash: true, allow: "GET, HEAD", get: get}
+	}
+	addSubresource("copies", define("copies", permissionRead, h.serveCopies))
 	h.fixedRoutes = map[string]*route{
 		filesPath:    {allow: "PUT", put: define("upload", permissionWrite, h.serveUpload)},
 		"/v1/status": {allow: "GET, HEAD", get: define("status", permissionRead, h.serveStatus)},
 		"/metrics":   {allow: "GET, HEAD", get: define("metrics", permissionRead, h.serveMetrics)},
 		"/healthz":   {allow: "GET, HEAD", get: define("health", permissionNone, h.serveHealth)},
 	}
+	h.fileRoute.get.hasValidators = true
+	h.fileRoute.delete.honoursHeader = func(name string) bool { return strings.HasPrefix(name, "If-") }
+	h.fixedRoutes[filesPath].put.honoursHeader = httpheader.IsDigestHeader
 	if config.Names != nil {
+		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation))
+		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
 		h.addNameRoutes(metrics, filePermission)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")
@@ -115,7 +140,10 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	current := exchange{writer: writer, request: request}
+	current := exchange{writer: writer, request: request, requestID: httperror.NewRequestID()}
+	// No cache may store a response, unless its operation replaces Cache-Control.
+	header := writer.Header()
+	header["X-Request-Id"], header["Cache-Control"] = []string{current.requestID}, noStoreValue
 	if request.ContentLength != 0 {
 		httpbody.LimitUnreadBody(writer, request, h.config.StallTimeout)
 	}
@@ -124,6 +152,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err == nil {
 		metrics = operation.metrics
 		if err = h.authorizeRequest(request, operation.permission); err == nil {
+			current.query, err = operation.checkRequest(request)
+		}
+		if err == nil {
 			status, err = operation.serve(current)
 		}
 	}
@@ -144,8 +175,8 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 		found = cmp.Or(h.fixedRoutes[request.URL.Path], h.findNameRoute(request.URL))
 	case !hasSubresource:
 		found = h.fileRoute
-	case subresource == "copies":
-		found = h.copiesRoute
+	default:
+		found = h.subresourceRoutes[subresource]
 	}
 	if found == nil {
 		return nil, newError(http.StatusNotFound, "unknown_route", "path %.200q is not part of the API, which is under /v1/; the dashboard is at /dashboard/", request.URL.Path)

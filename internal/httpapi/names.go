@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,8 +31,7 @@ type NamesConfig struct {
 // nameExchange is an exchange on a route under /v1/buckets.
 type nameExchange struct {
 	exchange
-	name  names.Name
-	query url.Values
+	name names.Name
 }
 
 // splitNamePath parses /v1/buckets/{bucket}/{resource}/{key}. It splits the escaped path, so that an escaped slash
@@ -50,23 +48,9 @@ func splitNamePath(location *url.URL) (name names.Name, resource string) {
 // addNameRoutes fills nameRoutes, whose keys are the resources of splitNamePath.
 func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permission) {
 	define := func(label string, permission permission, serve func(nameExchange) (int, error), parameters ...string) *operation {
-		return &operation{permission: permission, metrics: metrics.bindOperation(label), serve: func(current exchange) (int, error) {
-			query, err := url.ParseQuery(current.request.URL.RawQuery)
-			if err != nil {
-				return 0, newRequestError("the query is invalid: %v", err)
-			}
-			for parameter := range query {
-				if !slices.Contains(parameters, parameter) {
-					return 0, newRequestError("query parameter %.100q is unknown; expected one of %q", parameter, parameters)
-				}
-			}
-			for header := range current.request.Header {
-				if permission == permissionWrite && (strings.HasPrefix(header, "If-") || header == "Content-Range") {
-					return 0, newRequestError("the header %.100s is not supported in a change of a name", header)
-				}
-			}
+		return &operation{permission: permission, metrics: metrics.bindOperation(label), parameters: parameters, serve: func(current exchange) (int, error) {
 			name, _ := splitNamePath(current.request.URL)
-			return serve(nameExchange{current, name, query})
+			return serve(nameExchange{current, name})
 		}}
 	}
 	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList)}
@@ -84,9 +68,16 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
 			delete: define("delete_object", permissionWrite, h.serveObjectDeletion),
 		},
-		"metadata": {allow: "GET, HEAD", get: define("stat_object", readPermission, h.serveMetadata)},
-		"links":    {allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"metadata": {
+			allow: "GET, HEAD, PUT",
+			get:   define("stat_object", readPermission, h.serveMetadata),
+			put:   define("update_object", permissionWrite, h.serveMetadataUpdate),
+		},
+		"links": {allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
 	}
+	objects := h.nameRoutes["objects"]
+	objects.get.hasValidators, objects.put.honoursHeader = true, isObjectPutHeader
+	h.nameRoutes["metadata"].put.honoursHeader = isAttachmentHeader
 }
 
 // findNameRoute returns nil for a path that is not under /v1/buckets/.

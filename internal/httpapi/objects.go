@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -28,14 +30,15 @@ func (h *Handler) serveObjectRead(current nameExchange) (status int, err error) 
 
 func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, error) {
 	request, header, entityTag := current.request, current.writer.Header(), `"`+object.EntityTag+`"`
-	switch evaluatePreconditions(request, entityTag) {
+	validators := httpheader.GetValidators(object)
+	switch validators.EvaluateConditions(request.Header, "") {
 	case http.StatusPreconditionFailed:
 		return 0, newPreconditionError(entityTag)
 	case http.StatusNotModified:
-		header.Set("Etag", entityTag)
+		header["Etag"], header["Cache-Control"] = []string{entityTag}, privateNoCacheValue
 		return h.writeHeader(current.exchange, http.StatusNotModified), nil
 	}
-	selected, status, err := current.selectRange(getEffectiveRange(request, entityTag), object.Size)
+	selected, status, err := current.selectRange(current.getEffectiveRange(validators), object.Size)
 	if err != nil {
 		return 0, err
 	}
@@ -64,7 +67,7 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 
 func setObjectHeaders(header http.Header, object client.Object) {
 	// Unlike a hash, a name can get other content.
-	header.Set("Cache-Control", "private, no-cache")
+	header["Cache-Control"] = privateNoCacheValue
 	header.Set("Content-Type", object.ContentType)
 	header.Set("Last-Modified", object.StoredAt.Format(http.TimeFormat))
 	header.Set(client.SHA256Header, object.SHA256)
@@ -116,31 +119,46 @@ func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.O
 	if err != nil {
 		return nil, err
 	}
-	var expectedHash [32]byte
-	hashText, isAttachment := cmp.Or(current.query.Get("attach"), request.Header.Get(client.SHA256Header)), current.query.Has("attach")
-	if (hashText != "" || isAttachment) && !decodeHash(&expectedHash, hashText) {
-		return nil, newHashError(hashText)
-	}
-	var received *names.Received
-	if isAttachment {
-		received, err = h.config.Names.Store.ReceiveStored(ctx, expectedHash)
-	} else {
-		err = h.readBody(current.exchange, func(body io.Reader) (err error) {
-			received, err = h.config.Names.Store.Receive(ctx, body, request.ContentLength)
-			return err
-		})
-	}
+	received, err := h.receiveContent(current)
 	if err != nil {
 		return nil, err
 	}
 	defer received.Close()
-	if hashText != "" && received.SHA256 != expectedHash {
-		return nil, newError(http.StatusBadRequest, "hash_mismatch", "the body's SHA-256 is %x; expected %x", received.SHA256, expectedHash)
-	}
 	attributes.EntityTag = received.EntityTag
 	return h.changeObject(ctx, current.name, received.SHA256[:], mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
-		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, condition)
+		return h.putReceived(current, received, attributes, condition)
 	})
+}
+
+// receiveContent returns the attached file or the body, verified against the request's digests. The caller closes it.
+func (h *Handler) receiveContent(current nameExchange) (received *names.Received, err error) {
+	request, store := current.request, h.config.Names.Store
+	if current.query.Has("attach") {
+		var hash [32]byte
+		hashText := current.query.Get("attach")
+		if !decodeHash(&hash, hashText) {
+			return nil, newHashError(hashText)
+		}
+		if err := checkChangeHeaders(request.Header, isAttachmentHeader); err != nil {
+			return nil, err
+		}
+		for _, declared := range request.Header[client.SHA256Header] {
+			if !strings.EqualFold(declared, hashText) {
+				return nil, fmt.Errorf("%w: attach is %s; %s is %.100q", httpheader.ErrDigestMismatch, hashText, client.SHA256Header, declared)
+			}
+		}
+		return store.ReceiveStored(request.Context(), hash)
+	}
+	err = h.readBody(current.exchange, func(body io.Reader, verify func([32]byte) error) (err error) {
+		if received, err = store.Receive(request.Context(), body, request.ContentLength); err != nil {
+			return err
+		}
+		if err = verify(received.SHA256); err != nil {
+			received.Close()
+		}
+		return err
+	})
+	return received, err
 }
 
 func parseAttributes(header http.Header) (attributes names.Attributes, err error) {
@@ -189,6 +207,12 @@ func (h *Handler) changeObject(ctx context.Context, name names.Name, sha256 []by
 // the version that it copied, so concurrent moves cannot delete every name of the content.
 func (h *Handler) copyObject(current nameExchange, mayOverwrite bool) (*names.Object, error) {
 	ctx, store, query := current.request.Context(), h.config.Names.Store, current.query
+	if err := checkChangeHeaders(current.request.Header, nil); err != nil {
+		return nil, err
+	}
+	if current.request.Header["Content-Type"] != nil {
+		return nil, newRequestError("Content-Type is not supported with copy_from or move_from, which keep the source's attributes")
+	}
 	var source names.Name
 	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")
 	original, err := store.Stat(ctx, source)

@@ -10,21 +10,36 @@ import (
 
 // Header values that all responses share, to keep allocations off the cached-read path. They are never modified.
 var (
-	octetStreamValue = []string{"application/octet-stream"}
-	noSniffValue     = []string{"nosniff"}
-	sandboxValue     = []string{"sandbox"}
-	bytesValue       = []string{"bytes"}
-	cacheHitValue    = []string{"hit"}
-	cacheMissValue   = []string{"miss"}
+	octetStreamValue    = []string{"application/octet-stream"}
+	noSniffValue        = []string{"nosniff"}
+	sandboxValue        = []string{"sandbox"}
+	noStoreValue        = []string{"no-store"}
+	privateNoCacheValue = []string{"private, no-cache"}
+	bytesValue          = []string{"bytes"}
+	cacheHitValue       = []string{"hit"}
+	cacheMissValue      = []string{"miss"}
 )
 
 func (e exchange) getEntityTag() string { return `"` + e.hashText + `"` }
 
+// getValidators describes a file, which has no modification date.
+func (e exchange) getValidators() httpheader.Validators {
+	return httpheader.Validators{EntityTag: e.hashText}
+}
+
+// getEffectiveRange returns the Range header, or "" when the method or If-Range says to ignore it.
+func (e exchange) getEffectiveRange(validators httpheader.Validators) string {
+	if e.request.Method != http.MethodGet {
+		return ""
+	}
+	return validators.GetEffectiveRange(e.request.Header)
+}
+
 // serveRead answers GET and HEAD of a file. A plain GET makes one backend call.
 func (h *Handler) serveRead(current exchange) (int, error) {
 	request, header, entityTag := current.request, current.writer.Header(), current.getEntityTag()
-	conditionStatus := evaluatePreconditions(request, entityTag)
-	rangeHeader := getEffectiveRange(request, entityTag)
+	conditionStatus := current.getValidators().EvaluateConditions(request.Header, "")
+	rangeHeader := current.getEffectiveRange(current.getValidators())
 	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
 		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
 	}

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -43,13 +42,7 @@ func (h *Handler) serveCopies(current exchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	list := client.CopyList{FileID: fileID, Copies: make([]client.Copy, len(copies))}
-	for index, entry := range copies {
-		list.Copies[index] = client.Copy{
-			Peer: entry.PeerName, PeerID: fmt.Sprintf("%016x", entry.PeerId), ChurnGroup: entry.ChurnGroup, State: entry.State,
-		}
-	}
-	return h.writeJSON(current, http.StatusOK, list), nil
+	return h.writeJSON(current, http.StatusOK, describeCopies(fileID, copies)), nil
 }
 
 func (h *Handler) serveHealth(current exchange) (int, error) {

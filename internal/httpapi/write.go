@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -16,12 +17,9 @@ func (h *Handler) serveUpload(current exchange) (int, error) {
 		return 0, newError(http.StatusRequestEntityTooLarge, "too_large",
 			"Content-Length is %d; expected at most %d", request.ContentLength, h.config.MaxFileBytes)
 	}
-	if request.Header["Content-Range"] != nil {
-		return 0, newRequestError("Content-Range is not supported in an upload; send the whole file")
-	}
 	var stored StoredFile
-	err := h.readBody(current, func(body io.Reader) (err error) {
-		stored, err = h.config.Backend.Put(request.Context(), body, request.ContentLength)
+	err := h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
+		stored, err = h.config.Backend.Put(request.Context(), body, request.ContentLength, verify)
 		return err
 	})
 	if err != nil {
@@ -39,14 +37,17 @@ func (h *Handler) serveUpload(current exchange) (int, error) {
 
 // serveDelete answers 204 for an unknown file too, so that a retry has the same result as the first request.
 func (h *Handler) serveDelete(current exchange) (int, error) {
-	ctx, entityTag := current.request.Context(), current.getEntityTag()
-	var err error
-	if evaluatePreconditions(current.request, entityTag) == 0 {
-		err = h.config.Backend.Delete(ctx, current.sha256)
-	} else if _, err = h.config.Backend.Stat(ctx, current.sha256); err == nil {
-		err = newPreconditionError(entityTag)
+	ctx := current.request.Context()
+	if current.getValidators().EvaluateConditions(current.request.Header, "") != 0 {
+		// 204 would promise that no gateway serves the file, which only a delete establishes.
+		_, err := h.config.Backend.Stat(ctx, current.sha256)
+		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
 	}
-	if err != nil && !errors.Is(err, gateway.ErrNotFound) {
+	switch err := h.config.Backend.Delete(ctx, current.sha256); {
+	case errors.Is(err, gateway.ErrDeletePending):
+		current.writer.Header().Set("Retry-After", retryAfterSeconds)
+		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%v", err)), nil
+	case err != nil && !errors.Is(err, gateway.ErrNotFound):
 		return 0, err
 	}
 	return h.writeHeader(current, http.StatusNoContent), nil

@@ -1,5 +1,5 @@
 // Package httpbody enforces a minimum rate on the bodies of HTTP requests and responses, which have no overall timeout.
-// A client must transfer MinProgressBytes in each stall timeout.
+// A client must transfer MinProgressBytes in each stall timeout; for a response, on average.
 //
 // A Reader or Writer belongs to one request. Errors of setting a deadline are ignored: they occur only on a closed
 // connection, which the next read or write reports.
@@ -20,6 +20,11 @@ const (
 	MinProgressBytes = 256 << 10
 	// MaxWriteBytes is the most that one write deadline covers.
 	MaxWriteBytes = 4 * MinProgressBytes
+	// maxBacklogBytes is the most that a client may have to read from socket and proxy buffers before a write proceeds.
+	// It is twice the largest send buffer of Linux.
+	maxBacklogBytes = 8 << 20
+	// MaxWriteTimeout is the longest that a write waits with DefaultStallTimeout.
+	MaxWriteTimeout = DefaultStallTimeout * (1 + maxBacklogBytes/MinProgressBytes)
 )
 
 // LimitUnreadBody prepares for a response that leaves the request's body unread. Before such a response, net/http
@@ -81,19 +86,22 @@ func (r *Reader) Finish(hasReceivedAll bool) {
 // HasTimedOut reports whether a read failed because the client was slower than the minimum rate.
 func (r *Reader) HasTimedOut() bool { return errors.Is(r.err, os.ErrDeadlineExceeded) }
 
-// Writer fails when the client is slower than the minimum rate.
+// Writer fails when the client is slower than the minimum rate. A write can block until the client has read megabytes
+// of earlier writes from the socket buffers, so its deadline allows for those too; see journal/http-timeouts.md.
 type Writer struct {
 	writer       http.ResponseWriter
 	stallTimeout time.Duration
+	// drainTime is when a client at the minimum rate has read all that was written.
+	drainTime time.Time
 }
 
 // NewWriter returns a writer of the response's body.
-func NewWriter(writer http.ResponseWriter, stallTimeout time.Duration) Writer {
-	return Writer{writer, stallTimeout}
+func NewWriter(writer http.ResponseWriter, stallTimeout time.Duration) *Writer {
+	return &Writer{writer: writer, stallTimeout: stallTimeout}
 }
 
 // Write implements io.Writer.
-func (w Writer) Write(data []byte) (writtenBytes int, err error) {
+func (w *Writer) Write(data []byte) (writtenBytes int, err error) {
 	for err == nil && writtenBytes < len(data) {
 		part := data[writtenBytes:min(len(data), writtenBytes+MaxWriteBytes)]
 		w.ExtendDeadline(len(part))
@@ -105,13 +113,15 @@ func (w Writer) Write(data []byte) (writtenBytes int, err error) {
 }
 
 // ExtendDeadline allows the time that byteCount bytes take at the minimum rate.
-func (w Writer) ExtendDeadline(byteCount int) {
-	timeout := w.stallTimeout * time.Duration(1+byteCount/MinProgressBytes)
-	_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(timeout))
+func (w *Writer) ExtendDeadline(byteCount int) {
+	now := time.Now()
+	backlog := max(w.drainTime.Sub(now), 0) + w.stallTimeout/MinProgressBytes*time.Duration(byteCount)
+	w.drainTime = now.Add(min(backlog, w.stallTimeout*(maxBacklogBytes/MinProgressBytes)))
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(w.drainTime.Add(w.stallTimeout))
 }
 
 // WriteHeader starts a response without a body, with a timeout.
-func (w Writer) WriteHeader(status int) {
+func (w *Writer) WriteHeader(status int) {
 	w.ExtendDeadline(0)
 	w.writer.WriteHeader(status)
 }

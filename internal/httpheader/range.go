@@ -1,5 +1,5 @@
-// Package httpheader evaluates the Range and entity tag headers of RFC 9110, for the HTTP API and the S3 endpoint.
-// It does no I/O and has no state.
+// Package httpheader parses and evaluates ranges, preconditions and digests, for the HTTP API and the S3 endpoint.
+// It does no I/O and has no shared state.
 package httpheader
 
 import (

@@ -60,7 +60,9 @@ func findChecksum(header http.Header) (algorithm, value string, err error) {
 		if algorithm, err = parseAlgorithm(suffix); err != nil {
 			return "", "", err
 		}
-		value = values[0]
+		if value = values[0]; value == "" {
+			return "", "", newError(codeInvalidDigest, "%s is empty; expected a digest in base64", name)
+		}
 	}
 	return algorithm, value, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -63,6 +64,9 @@ var errorCodes = []struct {
 	{names.ErrInvalidKey, codeInvalidArgument},
 	{names.ErrInvalidPart, codeInvalidPart},
 	{names.ErrConditionFailed, codePreconditionFailed},
+	{httpheader.ErrInvalidDigest, codeInvalidDigest},
+	{httpheader.ErrDigestMismatch, codeBadDigest},
+	{httpheader.ErrLengthRequired, codeMissingContentLength},
 	{auth.ErrInvalidCredential, errorCode{"InvalidAccessKeyId", http.StatusForbidden}},
 	{auth.ErrNotReady, codeUnavailable},
 	{gateway.ErrTooLarge, codeEntityTooLarge},
@@ -77,10 +81,11 @@ var errorCodes = []struct {
 
 // apiError is an S3 error response.
 type apiError struct {
-	XMLName xml.Name `xml:"Error"`
-	Code    string
-	Message string
-	status  int
+	XMLName   xml.Name `xml:"Error"`
+	Code      string
+	Message   string
+	RequestID string `xml:"RequestId"`
+	status    int
 }
 
 func (e *apiError) Error() string { return e.Code + ": " + e.Message }
@@ -89,25 +94,35 @@ func newError(code errorCode, format string, args ...any) error {
 	return &apiError{Code: code.name, Message: fmt.Sprintf(format, args...), status: code.status}
 }
 
-func (h *Handler) classifyError(err error) *apiError {
+func (h *Handler) classifyError(e *exchange, err error) *apiError {
 	if response, ok := errors.AsType[*apiError](err); ok {
 		return response
 	}
 	for _, entry := range errorCodes {
 		if errors.Is(err, entry.err) {
-			return &apiError{Code: entry.code.name, Message: err.Error(), status: entry.code.status}
+			message := err.Error()
+			if entry.code.status == http.StatusServiceUnavailable || errors.Is(err, gateway.ErrIncompleteBody) || errors.Is(err, os.ErrDeadlineExceeded) {
+				message = h.redactor.RedactError(h.Logger, e.requestID, err, e.signature != nil && !e.signature.isPresigned)
+			}
+			return &apiError{Code: entry.code.name, Message: message, status: entry.code.status}
 		}
 	}
 	// An unclassified error may name server paths, so only the log has it.
-	h.Logger.Error("S3 request failed", "error", err)
+	h.Logger.Error("S3 request failed", "request_id", e.requestID, "error", err)
 	return &apiError{Code: codeInternalError.name, Message: "internal error; see the gateway's log", status: codeInternalError.status}
 }
 
 // writeError answers with err and returns its status.
 func (h *Handler) writeError(e *exchange, err error) int {
-	response := h.classifyError(err)
+	response := h.classifyError(e, err)
+	response.RequestID = e.requestID
+	e.writer.Header().Del(encryptionHeader)
 	if response.status == http.StatusServiceUnavailable {
 		e.writer.Header().Set("Retry-After", "1")
+	}
+	if e.status == 0 && isBrowserNavigation(e.request) {
+		e.writeErrorPage(response)
+		return response.status
 	}
 	if e.status == 0 {
 		e.startXML(response.status)

@@ -15,11 +15,28 @@ func TestTransientErrorsAskForRetry(t *testing.T) {
 		gateway.ErrOverloaded: "SlowDown", gateway.ErrRefused: "ServiceUnavailable", gateway.ErrUnavailable: "ServiceUnavailable",
 	} {
 		response := httptest.NewRecorder()
-		new(Handler).writeError(&exchange{writer: response}, fmt.Errorf("detail: %w", err))
+		NewHandler(Config{}).writeError(&exchange{writer: response, request: httptest.NewRequest(http.MethodGet, "/", nil)}, fmt.Errorf("detail: %w", err))
 		if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" ||
 			!strings.Contains(response.Body.String(), "<Code>"+code+"</Code>") {
 			t.Errorf("%v is answered with status %d, header %v and body %s; expected 503, Retry-After and %s",
 				err, response.Code, response.Header(), response.Body, code)
+		}
+	}
+}
+
+func TestErrorsHideAddressesAndEscapeMarkup(t *testing.T) {
+	for _, accept := range []string{"*/*", "text/html,*/*"} {
+		for _, err := range []error{
+			fmt.Errorf("%w: dial tcp 10.1.2.3:7000: refused", gateway.ErrUnavailable),
+			fmt.Errorf("%w: read tcp 10.1.2.3:7401: reset", gateway.ErrIncompleteBody),
+			newError(codeInvalidArgument, "<script>"),
+		} {
+			response, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+			request.Header.Set("Accept", accept)
+			NewHandler(Config{}).writeError(&exchange{writer: response, request: request, signature: &signature{}}, err)
+			if body := response.Body.String(); strings.Contains(body, "10.1.2.3") || strings.Contains(body, "<script>") {
+				t.Errorf("the body for %v is %s", err, body)
+			}
 		}
 	}
 }

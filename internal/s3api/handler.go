@@ -22,6 +22,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/httperror"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -43,6 +45,7 @@ type Config struct {
 type Handler struct {
 	Config
 	verifier   verifier
+	redactor   httperror.Redactor
 	operations []operation
 	requests   *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
@@ -67,11 +70,12 @@ func NewHandler(config Config) *Handler {
 
 // exchange is one request and its response.
 type exchange struct {
-	ctx     context.Context
-	writer  http.ResponseWriter
-	request *http.Request
-	query   url.Values
-	name    names.Name
+	ctx       context.Context
+	writer    http.ResponseWriter
+	request   *http.Request
+	requestID string
+	query     url.Values
+	name      names.Name
 	// signature is nil for an anonymous request.
 	signature *signature
 	// body is nil for a request without one.
@@ -93,7 +97,7 @@ func (e *exchange) getBodyReader() io.Reader {
 	return e.body
 }
 
-func (e *exchange) newBodyWriter() httpbody.Writer {
+func (e *exchange) newBodyWriter() *httpbody.Writer {
 	return httpbody.NewWriter(e.writer, httpbody.DefaultStallTimeout)
 }
 
@@ -107,7 +111,10 @@ func (e *exchange) writeEmpty(status int) error {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	e := &exchange{ctx: request.Context(), writer: writer, request: request}
+	e := &exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID()}
+	// No cache may store a response, unless its operation replaces Cache-Control.
+	header := writer.Header()
+	header["X-Amz-Request-Id"], header["Cache-Control"] = []string{e.requestID}, noStoreValue
 	if request.ContentLength != 0 {
 		httpbody.LimitUnreadBody(writer, request, httpbody.DefaultStallTimeout)
 		e.body = httpbody.NewReader(writer, request, httpbody.DefaultStallTimeout)
@@ -118,6 +125,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		operationName = found.name
 	}
 	if err == nil {
+		if found.level == levelObject && request.Method != http.MethodDelete {
+			// Peers store every file encrypted with AES-256, whether or not its upload asked for that.
+			header[encryptionHeader] = aes256Value
+		}
 		err = found.serve(e)
 	}
 	status := e.status
@@ -131,9 +142,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // admitRequest authenticates, routes and authorizes a request.
 func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, err error) {
 	request := e.request
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	if request.URL.RawQuery != "" {
-		if e.query, err = url.ParseQuery(request.URL.RawQuery); err != nil {
-			return nil, newError(codeInvalidURI, "the query is invalid: %v", err)
+		if e.query, err = parseQuery(request.URL.RawQuery, isRead && request.Header["Authorization"] == nil); err != nil {
+			return nil, err
 		}
 	}
 	if e.signature, err = h.verifier.verifyRequest(request, e.query, now); err != nil {
@@ -142,7 +154,6 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	moveQueryToHeaders(e.query, request.Header)
 	e.name.Bucket, e.name.Key, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	found = h.findOperation(e)
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	switch {
 	case e.signature == nil && (!h.PublicRead || found == nil || !isRead || found.level != levelObject || found.subresource != ""):
 		return found, newError(codeAccessDenied, "the request needs a signature of version 4")
@@ -151,7 +162,27 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	case !isRead && e.signature.credential.ReadOnly:
 		return found, newError(codeAccessDenied, "credential %s is read-only", e.signature.credential.AccessKey)
 	}
-	return found, cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header))
+	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
+		return found, err
+	}
+	return found, e.checkUnusedBody(found.name)
+}
+
+// parseQuery drops the tracking parameters of a link, so its signature does not cover them.
+func parseQuery(rawQuery string, isLink bool) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newError(codeInvalidURI, "the query is invalid: %v", err)
+	}
+	if isLink {
+		httpheader.DeleteTrackingParameters(query)
+	}
+	for parameter, values := range query {
+		if len(values) > 1 && !hasAmazonPrefix(parameter) {
+			return nil, newError(codeInvalidArgument, "query parameter %.100q has %d values; expected one", parameter, len(values))
+		}
+	}
+	return query, nil
 }
 
 // moveQueryToHeaders handles the x-amz-* headers that a presigned URL carries as parameters, and drops the name of

@@ -9,10 +9,12 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -53,22 +55,26 @@ type payload struct {
 	*digester
 	// size is -1 if it is unknown.
 	size int64
-	// sha256Text, md5Text and checksumText are empty when they are not declared.
-	sha256Text, md5Text, checksumText string
-	trailer                           http.Header
-	hasTrailingChecksum               bool
+	// sha256Text and checksumText are empty when they are not declared.
+	sha256Text, checksumText string
+	digests                  *httpheader.Digests
+	trailer                  http.Header
+	hasTrailingChecksum      bool
 }
 
 // openPayload computes a checksum with the declared algorithm, which must equal requiredAlgorithm unless that is empty.
 // hasChecksums tells whether x-amz-checksum-* headers describe the body.
 func (e *exchange) openPayload(hasChecksums bool, requiredAlgorithm string) (*payload, error) {
 	header := e.request.Header
-	p := &payload{Reader: e.getBodyReader(), size: e.request.ContentLength, md5Text: header.Get("Content-Md5")}
+	digests, err := httpheader.ParseDigests(e.request)
+	if err != nil {
+		return nil, err
+	}
+	p := &payload{Reader: e.getBodyReader(), size: e.request.ContentLength, digests: digests}
 	if err := p.decodeFraming(header, e.signature); err != nil {
 		return nil, err
 	}
 	var algorithm string
-	var err error
 	if hasChecksums {
 		if algorithm, err = p.parseChecksum(header); err != nil {
 			return nil, err
@@ -78,7 +84,7 @@ func (e *exchange) openPayload(hasChecksums bool, requiredAlgorithm string) (*pa
 		return nil, newError(codeInvalidRequest, "the part's checksum algorithm is %s; the upload's is %s", algorithm, requiredAlgorithm)
 	}
 	p.digester = newDigester(cmp.Or(algorithm, requiredAlgorithm))
-	p.Reader = io.TeeReader(p.Reader, p.digester)
+	p.Reader = io.TeeReader(digests.WrapBody(p.Reader), p.digester)
 	return p, nil
 }
 
@@ -93,7 +99,7 @@ func (p *payload) decodeFraming(header http.Header, chunkSignature *signature) e
 				return newError(codeInvalidArgument, "x-amz-content-sha256 is %.100q; expected a SHA-256, %s or a STREAMING- mode", payloadHash, unsignedPayload)
 			}
 		}
-		if header["X-Amz-Decoded-Content-Length"] != nil || strings.Contains(strings.ToLower(header.Get("Content-Encoding")), "aws-chunked") {
+		if header["X-Amz-Decoded-Content-Length"] != nil || slices.Contains(httpheader.ListContentCodings(header), "aws-chunked") {
 			return newError(codeInvalidRequest, "the body is aws-chunked, but x-amz-content-sha256 is %q; expected a STREAMING- mode", payloadHash)
 		}
 		return nil
@@ -122,7 +128,7 @@ func (p *payload) parseChecksum(header http.Header) (algorithm string, err error
 		}
 		algorithm, p.hasTrailingChecksum = suffix, true
 	}
-	return parseAlgorithm(cmp.Or(algorithm, header.Get("X-Amz-Sdk-Checksum-Algorithm")))
+	return parseAlgorithm(cmp.Or(algorithm, header.Get("X-Amz-Sdk-Checksum-Algorithm"), header.Get("X-Amz-Checksum-Algorithm")))
 }
 
 // verifyDigests is called after io.EOF, with the body's SHA-256.
@@ -130,10 +136,8 @@ func (p *payload) verifyDigests(bodySHA256 [32]byte) error {
 	if p.sha256Text != "" && !strings.EqualFold(p.sha256Text, hex.EncodeToString(bodySHA256[:])) {
 		return newError(codePayloadMismatch, "x-amz-content-sha256 is %s, but that of the body is %x", p.sha256Text, bodySHA256)
 	}
-	if p.md5Text != "" {
-		if err := verifyDigest("Content-MD5", p.md5Text, p.md5.Sum(nil)); err != nil {
-			return err
-		}
+	if err := p.digests.Verify(bodySHA256); err != nil {
+		return err
 	}
 	algorithm, checksumText, err := findChecksum(p.trailer)
 	switch {
@@ -150,7 +154,7 @@ func (p *payload) verifyDigests(bodySHA256 [32]byte) error {
 // receiveBody returns a verified body, which the caller closes.
 func (h *Handler) receiveBody(e *exchange, requiredAlgorithm string) (*gateway.Upload, names.Attributes, error) {
 	body, err := e.openPayload(true, requiredAlgorithm)
-	if err != nil {
+	if err := cmp.Or(err, httpheader.CheckUploadFraming(e.request)); err != nil {
 		return nil, names.Attributes{}, err
 	}
 	upload, err := h.Files.Receive(e.ctx, body.Reader, body.size)

@@ -16,7 +16,7 @@ import (
 var (
 	noSniffValue     = []string{"nosniff"}
 	sandboxValue     = []string{"sandbox"}
-	noCacheValue     = []string{"no-cache"}
+	aes256Value      = []string{"AES256"}
 	bytesValue       = []string{"bytes"}
 	defaultTypeValue = []string{"binary/octet-stream"}
 )
@@ -39,35 +39,6 @@ func isPassiveType(contentType string) bool {
 		(strings.HasPrefix(mediaType, "video/") || strings.HasPrefix(mediaType, "audio/") || mediaType == "application/pdf")
 }
 
-// evaluateConditions returns 304, 412, or 0 to proceed (RFC 9110, section 13.2.2). prefix precedes the headers' names.
-func evaluateConditions(header http.Header, prefix string, object *names.Object) int {
-	// Clients of S3 also send entity tags without quotation marks.
-	compare := func(candidate, entityTag string) bool { return strings.Trim(candidate, `"`) == entityTag }
-	compareWeak := func(candidate, entityTag string) bool { return compare(strings.TrimPrefix(candidate, "W/"), entityTag) }
-	parseDate := func(name string) (int64, bool) {
-		if values := header[prefix+name]; values != nil {
-			date, err := http.ParseTime(values[0])
-			return date.Unix(), err == nil
-		}
-		return 0, false
-	}
-	if values := header[prefix+"If-Match"]; values != nil {
-		if !httpheader.ContainsEntityTag(values, object.EntityTag, compare) {
-			return http.StatusPreconditionFailed
-		}
-	} else if date, ok := parseDate("If-Unmodified-Since"); ok && object.ModifiedMs/1000 > date {
-		return http.StatusPreconditionFailed
-	}
-	if values := header[prefix+"If-None-Match"]; values != nil {
-		if httpheader.ContainsEntityTag(values, object.EntityTag, compareWeak) {
-			return http.StatusNotModified
-		}
-	} else if date, ok := parseDate("If-Modified-Since"); ok && object.ModifiedMs/1000 <= date {
-		return http.StatusNotModified
-	}
-	return 0
-}
-
 func newConditionError(object *names.Object) error {
 	return newError(codePreconditionFailed, "the request's condition is false for ETag %q", object.EntityTag)
 }
@@ -79,23 +50,19 @@ type selection struct {
 }
 
 func (e *exchange) selectBytes(object *names.Object) (selected selection, err error) {
-	header := e.request.Header
-	if status := evaluateConditions(header, "", object); status == http.StatusPreconditionFailed {
+	header, validators := e.request.Header, httpheader.GetValidators(object)
+	if status := validators.EvaluateConditions(header, ""); status == http.StatusPreconditionFailed {
 		return selected, newConditionError(object)
 	} else if status != 0 {
 		return selection{status: status}, nil
 	}
-	rangeHeader := header.Get("Range")
 	if e.query.Has("partNumber") {
-		if rangeHeader != "" {
+		if header.Get("Range") != "" {
 			return selected, newError(codeInvalidRequest, "the request has both Range and partNumber")
 		}
 		return e.selectPart(object)
 	}
-	// Two versions can have one modification time, so only an entity tag validates a range.
-	if validator := header.Get("If-Range"); validator != "" && validator != quoteEntityTag(object.EntityTag) {
-		rangeHeader = ""
-	}
+	rangeHeader := validators.GetEffectiveRange(header)
 	selected.Range, selected.status = httpheader.SelectResponseRange(header, rangeHeader, object.Size)
 	if selected.status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
@@ -162,11 +129,7 @@ func (h *Handler) getObject(e *exchange) error {
 func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 	header := e.writer.Header()
 	header["Content-Type"] = defaultTypeValue
-	if e.signature == nil || e.signature.isPresigned {
-		// Browsers and proxies would otherwise derive a lifetime from Last-Modified, and serve an overwritten or deleted
-		// object or an expired link. An SDK does not get the header, because it would copy it as stored metadata.
-		header["Cache-Control"] = noCacheValue
-	}
+	delete(header, "Cache-Control")
 	for _, stored := range object.Headers {
 		header[stored.Name] = []string{string(stored.Value)}
 	}
@@ -175,6 +138,7 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 			header[name] = values[:1]
 		}
 	}
+	restrictCaching(header, e.signature)
 	values := []string{
 		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),
 		strconv.FormatInt(selected.Length, 10), hex.EncodeToString(object.Sha256),

@@ -22,6 +22,7 @@ const (
 	signingAlgorithm     = "AWS4-HMAC-SHA256"
 	timestampLayout      = "20060102T150405Z"
 	unreservedCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~"
+	expiredMessage       = "Request has expired"
 	unsignedPayload      = "UNSIGNED-PAYLOAD"
 	emptySHA256          = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
@@ -206,7 +207,7 @@ func (s *signature) checkTime(query url.Values, now time.Time) error {
 		return newError(codeMalformedPresignedURL, "X-Amz-Expires is %.40q; expected at most %.0f seconds", query.Get("X-Amz-Expires"), maxPresignedLifetime.Seconds())
 	}
 	if age > lifetime {
-		return newError(codeAccessDenied, "Request has expired at %s", signedAt.Add(lifetime).Format(timestampLayout))
+		return newError(codeAccessDenied, "%s at %s", expiredMessage, signedAt.Add(lifetime).Format(timestampLayout))
 	}
 	return nil
 }

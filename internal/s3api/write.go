@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -62,7 +63,7 @@ func isContentHeader(name string) bool {
 // parseCondition returns nil for an unconditional change.
 func parseCondition(header http.Header) (*names.Condition, error) {
 	matches, nonMatches := header["If-Match"], header["If-None-Match"]
-	if header["If-Unmodified-Since"] != nil || len(matches) > 1 || strings.Contains(header.Get("If-Match"), ",") ||
+	if len(matches) > 1 || strings.Contains(header.Get("If-Match"), ",") ||
 		(nonMatches != nil && !slices.Equal(nonMatches, []string{"*"})) {
 		return nil, newError(codeNotImplemented, "a change supports only If-Match with one entity tag, and If-None-Match: *")
 	}
@@ -113,7 +114,7 @@ func parseCopySource(header http.Header) (source names.Name, err error) {
 }
 
 func checkSourceConditions(header http.Header, source *names.Object) error {
-	if evaluateConditions(header, "X-Amz-Copy-Source-", source) != 0 {
+	if httpheader.GetValidators(source).EvaluateConditions(header, "X-Amz-Copy-Source-") != 0 {
 		return newConditionError(source)
 	}
 	return nil
@@ -214,7 +215,7 @@ func (h *Handler) deleteObjects(e *exchange) error {
 	var result struct{ Deleted, Error []deleteOutcome }
 	for index, failure := range failures {
 		if key := newExactText(request.Object[index].Key); failure != nil {
-			response := h.classifyError(failure)
+			response := h.classifyError(e, failure)
 			result.Error = append(result.Error, deleteOutcome{key, response.Code, response.Message})
 		} else if !request.Quiet {
 			result.Deleted = append(result.Deleted, deleteOutcome{Key: key})

@@ -45,14 +45,17 @@ func formatTimestamp(unixMs int64) string {
 
 func quoteEntityTag(entityTag string) string { return `"` + entityTag + `"` }
 
-// startXML starts a response. A write fails only when the client is gone, so this file ignores such errors.
-func (e *exchange) startXML(status int) {
+func (e *exchange) startDocument(status int, contentType string) {
 	header := e.writer.Header()
-	header.Set("Content-Type", "application/xml")
-	header.Set("Cache-Control", "no-store")
+	header.Set("Content-Type", contentType)
 	header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniffValue, sandboxValue
 	e.setStatus(status)
 	e.writer.WriteHeader(status)
+}
+
+// startXML starts a response. A write fails only when the client is gone, so this file ignores such errors.
+func (e *exchange) startXML(status int) {
+	e.startDocument(status, "application/xml")
 	_, _ = io.WriteString(e.newBodyWriter(), xml.Header)
 }
 

@@ -1,0 +1,74 @@
+package httpheader
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+)
+
+func formatDate(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(http.TimeFormat) }
+
+// net/http is an independent implementation of the same section of RFC 9110.
+func TestConditionsAgreeWithStandardLibrary(t *testing.T) {
+	tags := []string{"", "*", `"a"`, `W/"a"`, `"b"`, `"b", "a"`, `"b",W/"a"`, `"b,a,c"`}
+	dates := []string{"", "yesterday", formatDate(99), formatDate(100), formatDate(101)}
+	headers := []http.Header{{}}
+	for name, values := range map[string][]string{
+		"If-Match": tags, "If-None-Match": tags, "If-Modified-Since": dates, "If-Unmodified-Since": dates,
+		"If-Range": {"", `"a"`, `W/"a"`, `"b"`, formatDate(99)}, "Range": {"bytes=1-"},
+	} {
+		var extended []http.Header
+		for _, header := range headers {
+			for _, value := range values {
+				if extended = append(extended, header.Clone()); value != "" {
+					extended[len(extended)-1].Set(name, value)
+				}
+			}
+		}
+		headers = extended
+	}
+	validators := Validators{EntityTag: "a", ModifiedMs: 100_500}
+	for _, header := range headers {
+		expected := httptest.NewRecorder()
+		expected.Header().Set("Etag", `"a"`)
+		http.ServeContent(expected, &http.Request{Method: http.MethodGet, Header: header}, "", time.UnixMilli(validators.ModifiedMs), strings.NewReader("xy"))
+		status := validators.EvaluateConditions(header, "")
+		if status == 0 {
+			_, status = SelectRange(validators.GetEffectiveRange(header), 2)
+		}
+		if status != expected.Code {
+			t.Fatalf("the status for %v is %d; expected %d", header, status, expected.Code)
+		}
+	}
+}
+
+func TestDateOfEarlierVersionCountsAsModified(t *testing.T) {
+	validators := Validators{EntityTag: "a", ModifiedMs: 100_500, EarlierModifiedMs: 100_100}
+	for _, test := range []struct {
+		name     string
+		seconds  int64
+		expected int
+	}{{"If-Unmodified-Since", 100, 412}, {"If-Unmodified-Since", 101, 0}, {"If-Modified-Since", 100, 0}, {"If-Modified-Since", 101, 304}} {
+		if status := validators.EvaluateConditions(http.Header{"Source-" + test.name: {formatDate(test.seconds)}}, "Source-"); status != test.expected {
+			t.Errorf("the status for %+v is %d", test, status)
+		}
+	}
+}
+
+func FuzzEntityTagLists(f *testing.F) {
+	for _, value := range []string{`"tag"`, `W/"tag", "`, `"a,tag,b"`, "*", ",,", "tag"} {
+		f.Add(value)
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		validators := Validators{EntityTag: "tag"}
+		isStrong, isWeak := validators.matchesEntityTag([]string{value}, false), validators.matchesEntityTag([]string{value}, true)
+		if (isStrong && !isWeak) || (isWeak && value != "*" && !strings.Contains(value, "tag")) {
+			t.Errorf("%q has the strong match %t and the weak match %t", value, isStrong, isWeak)
+		}
+		if !validators.matchesEntityTag([]string{`"tag",` + value}, false) {
+			t.Errorf("%q hides an earlier element", value)
+		}
+	})
+}
