@@ -11,27 +11,18 @@ import (
 
 const heldBufferBytes = 128 << 10
 
-// coalescingListener goes below crypto/tls, which makes one write for each record of at most 16 KiB.
-type coalescingListener struct{ net.Listener }
-
-func (l coalescingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &coalescingConn{Conn: conn}, nil
-}
-
-// coalescingConn merges the records of one call to writeRecords.
+// coalescingConn goes below crypto/tls, which makes one write for each record of at most 16 KiB. It merges the records
+// of one call to writeRecords.
 type coalescingConn struct {
 	net.Conn
+	entry *connectionEntry
 	// mutex orders the handler's writes and those that TLS makes while it reads.
 	mutex sync.Mutex
 	// held is nil unless writes are being merged.
 	held []byte
 }
 
-// writeRecords writes buffers to secure, which a coalescingListener accepted.
+// writeRecords writes buffers to secure, which a limitingListener accepted.
 func writeRecords(secure *tls.Conn, buffers *net.Buffers) error {
 	conn := secure.NetConn().(*coalescingConn)
 	conn.mutex.Lock()

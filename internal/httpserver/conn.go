@@ -9,11 +9,13 @@ import (
 	"sync"
 )
 
-// replayConn is a connection that passes between net/http and a readLoop.
+// replayConn is an HTTP/1 connection, which passes between net/http and a readLoop.
 type replayConn struct {
 	net.Conn
 	// unread has the bytes that the previous owner had buffered.
 	unread []byte
+	entry  *connectionEntry
+	header headerMeter
 }
 
 // secureReplayConn makes net/http set Request.TLS.
@@ -23,17 +25,37 @@ func (c secureReplayConn) ConnectionState() tls.ConnectionState {
 	return c.Conn.(*tls.Conn).ConnectionState()
 }
 
-func newReplayConn(conn net.Conn) *replayConn {
+func (s *Server) newReplayConn(conn net.Conn, entry *connectionEntry) *replayConn {
+	return &replayConn{Conn: conn, entry: entry, header: headerMeter{sharedBytes: &s.headerBytes}}
+}
+
+// getReplayConn returns nil for HTTP/2.
+func getReplayConn(conn net.Conn) *replayConn {
 	switch conn := conn.(type) {
 	case *replayConn:
 		return conn
 	case secureReplayConn:
 		return conn.replayConn
 	}
-	return &replayConn{Conn: conn}
+	return nil
+}
+
+func (c *replayConn) Close() error {
+	c.entry.removeEntry()
+	return c.Conn.Close()
 }
 
 func (c *replayConn) Read(buffer []byte) (int, error) {
+	// After a header, and possibly before endHeader, another goroutine of net/http reads one byte to detect a disconnect.
+	if len(buffer) > 1 && c.header.isActive {
+		return c.readHeader(buffer)
+	}
+	return c.readBytes(buffer)
+}
+
+func (c *replayConn) unreadBytes(data []byte) { c.unread = slices.Concat(data, c.unread) }
+
+func (c *replayConn) readBytes(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
 		return c.Conn.Read(buffer)
 	}
@@ -45,7 +67,7 @@ func (c *replayConn) Read(buffer []byte) (int, error) {
 // unreadBuffered makes the next reads return what reader has taken from the connection.
 func (c *replayConn) unreadBuffered(reader *bufio.Reader) {
 	buffered, _ := reader.Peek(reader.Buffered()) // It does no I/O.
-	c.unread = slices.Concat(buffered, c.unread)
+	c.unreadBytes(buffered)
 }
 
 // CloseWrite lets net/http deliver a rejection before the unread request resets the connection.
@@ -56,7 +78,7 @@ func (c *replayConn) CloseWrite() error {
 	return errors.ErrUnsupported
 }
 
-// returnListener accepts the connections that read loops return to net/http.
+// returnListener accepts the connections that read loops return to net/http, and those that finished a handshake.
 type returnListener struct {
 	address   net.Addr
 	conns     chan net.Conn
@@ -70,12 +92,15 @@ func newReturnListener() *returnListener {
 
 // returnConn reports whether the listener took conn.
 func (l *returnListener) returnConn(conn *replayConn) bool {
-	var accepted net.Conn = conn
 	if _, isSecure := conn.Conn.(*tls.Conn); isSecure {
-		accepted = secureReplayConn{conn}
+		return l.deliverConn(secureReplayConn{conn})
 	}
+	return l.deliverConn(conn)
+}
+
+func (l *returnListener) deliverConn(conn net.Conn) bool {
 	select {
-	case l.conns <- accepted:
+	case l.conns <- conn:
 		return true
 	case <-l.closed:
 		return false

@@ -33,7 +33,7 @@ type readLoop struct {
 }
 
 func newReadLoop(server *Server, conn net.Conn, buffers *bufio.ReadWriter) *readLoop {
-	l := &readLoop{server: server, conn: newReplayConn(conn), reader: buffers.Reader, watchEnded: make(chan struct{}, 1)}
+	l := &readLoop{server: server, conn: getReplayConn(conn), reader: buffers.Reader, watchEnded: make(chan struct{}, 1)}
 	l.conn.unreadBuffered(l.reader)
 	l.reader.Reset(l.conn)
 	l.response = response{conn: l.conn.Conn, draining: server.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
@@ -70,7 +70,9 @@ func (l *readLoop) serveRequest(request *http.Request) bool {
 	l.isHandling.Store(true)
 	l.watchTimer.Reset(watchDelay)
 	defer l.stopWatching()
-	l.server.handler.ServeHTTP(&l.response, request)
+	l.conn.entry.beginRequest()
+	defer l.conn.entry.endRequest()
+	l.server.serveWithinLimit(&l.response, request)
 	return l.response.finish()
 }
 

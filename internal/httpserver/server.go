@@ -20,15 +20,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
 const (
-	defaultHeaderTimeout = 15 * time.Second
-	defaultIdleTimeout   = 2 * time.Minute
-	// stallTimeout is the time after which an HTTP/2 connection that accepts no bytes is closed.
-	stallTimeout   = 30 * time.Second
-	maxHeaderBytes = 64 << 10
+	defaultHeaderTimeout  = 15 * time.Second
+	defaultIdleTimeout    = 2 * time.Minute
+	defaultMaxConnections = 16384
+	// maxFrameBytes bounds the buffer that the first bytes of an HTTP/2 frame allocate.
+	maxFrameBytes = 16 << 10
 )
 
 // Config configures a Server.
@@ -41,52 +44,64 @@ type Config struct {
 	HeaderTimeout time.Duration
 	// IdleTimeout is the time after which a connection without a request is closed. The default is 2 minutes.
 	IdleTimeout time.Duration
+	// MaxConnections bounds the open connections. The default is 16,384, or 40% of the file descriptor limit if that is less.
+	MaxConnections int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
 // Server serves one listener.
 type Server struct {
-	handler  http.Handler
-	standard *http.Server
-	returned *returnListener
-	loops    sync.WaitGroup
+	handler     http.Handler
+	standard    *http.Server
+	returned    *returnListener
+	loops       sync.WaitGroup
+	tlsConfig   *tls.Config
+	connections connectionTable
+	// headerBytes is headerMeter.sharedBytes.
+	headerBytes atomic.Int64
 	// draining ends when Shutdown begins, and closed when it stops waiting for requests.
 	draining, closed          context.Context
 	startDraining, closeLoops context.CancelFunc
 }
+
+// connKey is the context key of a request's connection.
+type connKey struct{}
 
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{handler: config.Handler, returned: newReturnListener()}
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
+	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
 	s.standard = &http.Server{
 		Handler:           http.HandlerFunc(s.dispatchRequest),
 		TLSConfig:         config.TLS.Clone(),
 		ReadHeaderTimeout: cmp.Or(config.HeaderTimeout, defaultHeaderTimeout),
 		IdleTimeout:       cmp.Or(config.IdleTimeout, defaultIdleTimeout),
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout},
-		ErrorLog:          slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
+		ConnState:         trackState,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
 	}
 	if config.TLS != nil {
 		s.standard.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+		s.tlsConfig = s.standard.TLSConfig.Clone()
 	}
 	return s
 }
 
 // Serve closes listener and returns nil when Shutdown begins. It may be called once.
 func (s *Server) Serve(listener net.Listener) error {
-	if config := s.standard.TLSConfig; config != nil {
-		listener = tls.NewListener(coalescingListener{listener}, config.Clone())
-	}
 	s.returned.address = listener.Addr()
 	var accepting sync.WaitGroup
 	accepting.Go(func() { _ = s.standard.Serve(s.returned) }) // It fails only when it is closed.
 	defer accepting.Wait()
 	defer s.returned.Close()
-	if err := s.standard.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.standard.Serve(limitingListener{listener, s}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -112,8 +127,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Request) {
+	accepted := request.Context().Value(connKey{}).(net.Conn)
+	// net/http reports this state only if a read was needed for the header.
+	trackState(accepted, http.StateActive)
 	if !isPlainRead(request) {
-		s.handler.ServeHTTP(writer, request)
+		entry := getEntry(accepted)
+		entry.beginRequest()
+		defer entry.endRequest()
+		s.serveWithinLimit(writer, request)
 		return
 	}
 	// net/http's Shutdown waits for this connection until it is hijacked, so Add precedes Wait.

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package httpserver
+
+func getConnectionLimit() int { return defaultMaxConnections }

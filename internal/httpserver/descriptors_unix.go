@@ -1,0 +1,14 @@
+//go:build unix
+
+package httpserver
+
+import "golang.org/x/sys/unix"
+
+// getConnectionLimit leaves a fifth of the file descriptors to links and files, when both of a gateway's servers are full.
+func getConnectionLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return defaultMaxConnections
+	}
+	return int(min(limit.Cur/5*2, defaultMaxConnections))
+}
