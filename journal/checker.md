@@ -223,7 +223,7 @@ requests in 185 s on 8 shared cores. Separate readers for stored files, and more
 
 ## Earlier campaigns
 
-These ran before the last fixes. `docs/promises.md` has the current figures.
+These ran before the last fixes of release 1.
 
 `make check CHECK_FLAGS=--loop-disks` took 10 min 42 s on 8 cores of a shared 32-vCPU AMD EPYC virtual machine, with real
 processes on loopback and the disk images in memory. It reported no violation in 20 seeds. That campaign had no names
@@ -375,7 +375,7 @@ loopback and the disk images in memory. Cache hits test little.
 At `6d36224`, all 22 planted bugs caused violations, but two broke only other rules than their own, so `make check-planted-bugs` failed:
 the peer that does not sync, and writes that only the slots limit. The last run on [separate machines](#at-f05e3f8) was at `f05e3f8`.
 
-The rules [excuse](../docs/promises.md#what-the-rules-excuse) and count two open findings.
+The rules then excused and counted two open findings.
 
 | Finding | Condition | In the 30 seeds |
 | --- | --- | --- |
@@ -400,3 +400,51 @@ Seen on separate machines without a violation at the usual recovery time, and no
 - During a one-way partition, six reads took 6 to 8 s. In the four examined, only new repair copies were reachable, and a gateway repeats its lookup only after every cached holder fails.
 - After all peers lost power, uploads were refused for about 3.5 s after they linked again. The probable cause is that `accepting` is corrected only by the next ping.
 - After a one-way partition healed, one gateway counted 6 of 12 peers as online for 16 to 19 s. This was not diagnosed.
+
+## The campaigns of release 1
+
+```sh
+unshare -m make check CHECK_FLAGS="--seed 41000 --parallel 11 --loop-disks --directory /dev/shm/check --keep"
+unshare -m bin/holdfast-lab check --seed 40011 --seeds 10 --parallel 10 --configuration 6 --duration 150s \
+    --read-rate 600 --write-rate 150 --clock-skew-source . --loop-disks --directory /dev/shm/check
+```
+
+**At `fb97d6b`, neither command found a violation.** Both ran on a 32-vCPU AMD EPYC virtual machine, with real processes on loopback and the disk
+images in memory; the first took 8 min 14 s. The second repeats the configuration in which the [preceding campaign failed](#seed-40011),
+before the fix in `1c29145`. Cache hits test little.
+
+The last column is from `cc79b39`, before that fix, on [13 virtual machines](../docs/promises.md#a-cluster-on-other-machines) with 22 AMD EPYC cores: 3 coordinators, 3 gateways,
+12 peers on 6 machines and a client, with `target` 3, `spare` 3 and no expiry. Seeds 42000 and 42001 ran for 210 s each under power losses and partitions,
+and had no violation at recovery times of 5 to 25 s. At 3 s, six successful reads were too slow.
+
+| Quantity | 21 seeds | Configuration 6, 10 seeds | Separate machines |
+| --- | --- | --- | --- |
+| Requests by hash; cache hits among them | 18,248,716; 13,215,986 | 1,676,270; 762,543 | 2,433,309; 1,469,310 |
+| Listings; multipart uploads | 23,555; 23,569 | 14,885; 14,680 | 4,212; 4,274 |
+| Faults | 559 | 301 | 16 |
+| Acknowledgements checked against disks | 163,776 | 130,483 | 21,428 |
+| Keys found linearizable; undecided | 12,443; 0 | 6,562; 0 | 1,688; 0 |
+| Reads with a provably reachable holder, all answered | 6,173,872 | 624,482 | 1,436,878 |
+| Failed reads of stored files without such a holder | 42,102 | 8,216 | 5,135 |
+| Repair copies | 27,572 | 19,769 | 4,127 |
+| Files that reached the copy limit | 13,958 | 15,436 | 54 |
+
+The fixed product also ran seeds 44000 to 44020 with the first command (14,407,256 requests), and seeds 43000 and 43001 on 13 virtual machines
+(3,139,628 requests, 19 faults; the second with `spare` 2 and a departure timeout of 20 s). They have no violation under today's rules. Two of them first
+failed because of [errors in the rules](#false-reports-in-the-release-check), which were corrected afterwards.
+
+`make check-planted-bugs` depends on timing: of two runs on this product, one caught all 22 bugs by their own rules, and one failed a case. The 20 end-to-end tests of S3 and names passed
+with `aws` 2.36, `rclone` 1.73, Chromium 156 and `ffmpeg`, and none was skipped.
+
+| Exemption | 21 seeds | Configuration 6, 10 seeds |
+| --- | --- | --- |
+| Files over the limit whose returning copies may not be dropped | 268 | 1,851 |
+| Repeated uploads refused because three groups would exceed the limit | 0 | 15 |
+| Copies beyond `target` from uploads that met a fault or a delay | 8,328 | 4,700 |
+| Copies that reappeared on rotten disks; listed copies missing from them | 9; 0 | 7; 0 |
+| Reads of deleted files at a gateway that may have had no lease | 3 | 0 |
+| `machine-stall` | 0 | 0 |
+
+The first two rows are limits of the product that do not end by themselves. All those cases had `spare` 1 and a departure timeout of 6 s.
+The report has no count for five exemptions: a rejoin during other peers' faults, restored copies, a partition's other side, dead generations and names of
+destroyed files. The 21 histories also pass with each of them disabled in turn.

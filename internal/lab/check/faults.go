@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ const (
 type injection struct {
 	Fault
 	delay, duration time.Duration
-	random          *rand.Rand
+	// Without random, a partition blocks both directions and ends for all connections at once.
+	random *rand.Rand
 }
 
 // heal ends a fault. The caller then starts the node if it is not running.
@@ -37,27 +39,40 @@ type heal func() error
 
 func healNothing() error { return nil }
 
-// runInjection injects a fault, waits, heals it and records it. It heals even when ctx ends.
 func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 	syncutil.Sleep(ctx, planned.delay)
-	fault := planned.Fault
-	snapshots := map[string]string{}
-	if fault.Kind == faultOldDisk || fault.Kind == faultClonedDisk {
-		for _, name := range fault.Nodes {
-			snapshot, err := t.takeSnapshot(name)
-			defer os.RemoveAll(snapshot)
-			if snapshots[name] = snapshot; err != nil {
-				return err
-			}
-		}
-		syncutil.Sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
+	waitForEnd := newSleepStep(ctx, planned.duration)
+	if planned.Kind != faultOldDisk && planned.Kind != faultClonedDisk {
+		return t.applyFault(ctx, planned, nil, waitForEnd)
 	}
+	return t.useSnapshots(planned.Nodes, func(snapshots map[string]string) error {
+		syncutil.Sleep(ctx, drawDuration(planned.random, time.Second, 3*time.Second))
+		return t.applyFault(ctx, planned, snapshots, waitForEnd)
+	})
+}
+
+// useSnapshots passes the path of a copy of each node's data directory to use, and then removes the copies.
+func (t *testbed) useSnapshots(nodes []string, use func(snapshots map[string]string) error) error {
+	snapshots := map[string]string{}
+	for _, name := range nodes {
+		snapshot, err := t.takeSnapshot(name)
+		defer os.RemoveAll(snapshot)
+		if snapshots[name] = snapshot; err != nil {
+			return err
+		}
+	}
+	return use(snapshots)
+}
+
+// applyFault injects a fault, calls duringFault, heals the fault and records it. It heals even when ctx ends.
+func (t *testbed) applyFault(ctx context.Context, planned injection, snapshots map[string]string, duringFault func() error) error {
+	fault := planned.Fault
 	fault.Start = getTime()
 	heals, err := t.injectFault(planned, snapshots)
 	if err == nil {
 		syncutil.Sleep(ctx, signalDelay)
 		fault.Injected = getTime()
-		syncutil.Sleep(ctx, planned.duration)
+		err = duringFault()
 	}
 	fault.Healing = getTime()
 	var group errgroup.Group
@@ -82,12 +97,16 @@ func (t *testbed) runInjection(ctx context.Context, planned injection) error {
 func (t *testbed) injectFault(planned injection, snapshots map[string]string) (heals []heal, err error) {
 	if faultEffects[planned.Kind]&cutsLinks != 0 {
 		added := &partition{fault: planned.Fault, blocksOutgoing: true, blocksIncoming: true, passesNewConnections: planned.Kind == faultLinkStall}
-		if planned.Kind == faultOneWay || planned.Kind == faultLinkStall && planned.random.IntN(2) == 0 {
-			added.blocksOutgoing = planned.random.IntN(2) == 0
-			added.blocksIncoming = !added.blocksOutgoing
+		var retransmissionDelay time.Duration
+		if random := planned.random; random != nil {
+			if planned.Kind == faultOneWay || planned.Kind == faultLinkStall && random.IntN(2) == 0 {
+				added.blocksOutgoing = random.IntN(2) == 0
+				added.blocksIncoming = !added.blocksOutgoing
+			}
+			// Half of the partitions end for all connections at once.
+			retransmissionDelay = max(0, drawDuration(random, -maxRetransmissionDelay, maxRetransmissionDelay))
 		}
-		// Half of the partitions end for all connections at once.
-		removePartition := t.network.addPartition(added, max(0, drawDuration(planned.random, -maxRetransmissionDelay, maxRetransmissionDelay)))
+		removePartition := t.network.addPartition(added, retransmissionDelay)
 		return []heal{func() error { removePartition(); return nil }}, nil
 	}
 	if planned.Kind == faultPowerLoss {
@@ -99,7 +118,7 @@ func (t *testbed) injectFault(planned injection, snapshots map[string]string) (h
 	}
 	for _, name := range planned.Nodes {
 		if !t.IsNodeRunning(name) {
-			t.recordCrash(name, planned.Start)
+			t.recordCrash(name, cmp.Or(planned.Start, getTime()))
 			if err := t.StartNode(name); err != nil {
 				return heals, err
 			}
@@ -120,7 +139,7 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 		return healNothing, t.KillNode(name)
 	case faultPause:
 		return func() error { return t.ResumeNode(name) }, t.PauseNode(name)
-	case faultEmptyDisk, faultOldDisk:
+	case faultEmptyDisk, faultOldDisk, faultRestore, faultMembership:
 		return healNothing, t.replaceDisk(name, snapshot)
 	case faultClonedDisk:
 		return t.startClone(name, snapshot)

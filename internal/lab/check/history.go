@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	historyVersion = 1
+	historyVersion = 2
 	historySuffix  = ".history"
 	faultsFileName = "faults.jsonl"
 
@@ -109,6 +109,23 @@ type Fault struct {
 	Injected, Healing Time
 }
 
+// Rollback is a restore, or a return of old disks, after which the catalog may lack the changes since Snapshot.
+type Rollback struct {
+	Snapshot Time
+	// The older state replaced the newer one between Start and End.
+	Start, End Time
+	// RecoverStart precedes the first recover, and RecoverEnd follows one with every peer online.
+	RecoverStart, RecoverEnd Time
+}
+
+// Probe is a series of requests that its sender judges: a listing, a multipart upload, a use of a credential or a command.
+type Probe struct {
+	Rule       string
+	Start, End Time
+	// Mismatch says how an answer broke the rule.
+	Mismatch string
+}
+
 // Peer holds the labels that a peer declares, which define its churn group.
 type Peer struct {
 	TimeZone string `json:"time_zone"`
@@ -133,10 +150,11 @@ type History struct {
 	Peers          map[string]Peer
 	Operations     []Operation
 	NameOperations []NameOperation
-	S3Operations   []S3Operation
+	Probes         []Probe
 	Samples        []Sample
 	Listings       []Listing
 	Faults         []Fault
+	Rollbacks      []Rollback
 }
 
 func (h *History) merge(part *History) {
@@ -149,10 +167,11 @@ func (h *History) merge(part *History) {
 	maps.Copy(h.Peers, part.Peers)
 	h.Operations = append(h.Operations, part.Operations...)
 	h.NameOperations = append(h.NameOperations, part.NameOperations...)
-	h.S3Operations = append(h.S3Operations, part.S3Operations...)
+	h.Probes = append(h.Probes, part.Probes...)
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Listings = append(h.Listings, part.Listings...)
 	h.Faults = append(h.Faults, part.Faults...)
+	h.Rollbacks = append(h.Rollbacks, part.Rollbacks...)
 }
 
 // LoadHistory merges every *.history and faults.jsonl file below the directories.

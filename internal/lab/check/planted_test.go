@@ -3,7 +3,9 @@
 package check
 
 import (
+	"context"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +15,10 @@ import (
 
 const moduleDirectory = "../../.."
 
-var runsPlantedBugs = flag.Bool("planted-bugs", false, "build holdfast with one bug per rule and require the checker to report it")
+var (
+	basePort        = flag.Int("base-port", 0, "first port of the planted bugs' clusters (default: free ports)")
+	runsPlantedBugs = flag.Bool("planted-bugs", false, "build holdfast with one bug per rule and require the checker to report it")
+)
 
 // TestShortRun must pass on a loaded machine, so it has a long recovery time. Peers expire in its configuration.
 func TestShortRun(t *testing.T) {
@@ -23,7 +28,7 @@ func TestShortRun(t *testing.T) {
 	options := NewDefaultOptions()
 	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 5, 10*time.Second, 300, 40
 	options.ConfigurationIndex, options.RecoveryTime, options.ConvergenceTimeout = 0, 30*time.Second, 3*time.Minute
-	report := runBuild(t, options)
+	report := runExecutable(t, options, buildExecutable(t))
 	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
 		if report.Checks[rule] == 0 {
 			t.Errorf("rule %s never applied", rule)
@@ -35,13 +40,18 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
-func runBuild(t *testing.T, options Options, edits ...SourceEdit) *Report {
+func buildExecutable(t *testing.T, edits ...SourceEdit) string {
 	t.Helper()
-	var err error
-	options.Directory = t.TempDir()
-	if options.Executable, err = BuildExecutable(moduleDirectory, t.TempDir(), edits...); err != nil {
+	executable, err := BuildExecutable(moduleDirectory, t.TempDir(), edits...)
+	if err != nil {
 		t.Fatal(err)
 	}
+	return executable
+}
+
+func runExecutable(t *testing.T, options Options, executable string) *Report {
+	t.Helper()
+	options.Directory, options.Executable = t.TempDir(), executable
 	report, err := RunCampaign(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
@@ -57,123 +67,119 @@ func formatReport(t *testing.T, report *Report) string {
 	return text.String()
 }
 
+var (
+	defaultCluster = configurations[1]
+	smallCluster   = configuration{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
+	// The heartbeats of slowHeartbeatCluster do not end a stalled connection before a read's time limit.
+	slowHeartbeatCluster = configuration{smallCluster.Settings, 6, 2, 3, 10 * time.Second, nil}
+	expiringCluster      = configuration{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: 6 * time.Second}, 6, 2, 3, shortHeartbeatInterval, nil}
+)
+
 var plantedBugs = []struct {
-	name, rule         string
-	seed               uint64
-	configurationIndex int
-	scenario           string
-	edits              []SourceEdit
+	name, rule string
+	cluster    configuration
+	script     func(*scriptedRun)
+	edits      []SourceEdit
 }{
-	{"TwoGroupsSuffice", RuleAcknowledgement, 1, 1, "kill:all-but-two-groups", []SourceEdit{
+	{"TwoGroupsSuffice", RuleAcknowledgement, defaultCluster, uploadToTwoGroups, []SourceEdit{
 		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
 	}},
-	{"PeerDoesNotSync", RuleAcknowledgement, 5, 0, "power-loss:all-peers", []SourceEdit{
+	{"PeerDoesNotSync", RuleAcknowledgement, smallCluster, cutPowerAfterUpload, []SourceEdit{
 		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
-	{"RangeStartsEarly", RuleExactRead, 5, 0, "kill:peers", []SourceEdit{
+	{"RangeStartsEarly", RuleExactRead, smallCluster, readCachedRange, []SourceEdit{
 		{"internal/gateway/cache.go", "sliceBytes(offset, length int64) []byte {", "sliceBytes(offset, length int64) []byte {\noffset &^= 1"},
 	}},
-	{"NotFoundWithoutCatalog", RuleNotFound, 5, 0, "kill:all-coordinators", []SourceEdit{
+	{"NotFoundWithoutCatalog", RuleNotFound, smallCluster, readWithoutCoordinators, []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
-	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, 6, 1, "partition:leader-link", []SourceEdit{
+	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
 		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
-	{"DuplicatePutNamesReleasedFile", RuleConvergence, 6, 1, "partition:leader-link", []SourceEdit{
+	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
 		{"internal/catalog/names.go", "case t.read(outcomeKey, result) &&", "case false &&"},
 	}},
-	{"FailedNameChangeSucceeds", RuleNameOrder, 5, 0, "kill:all-coordinators", []SourceEdit{
+	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
 		{"internal/names/names.go", "s.submitChange(ctx, shard, change)", "s.submitChange(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
-	{"ListingOmitsUnreachableShard", RuleNameOrder, 5, 0, "partition:leader", []SourceEdit{
+	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
 		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
-	{"NameCacheOutlivesLease", RuleNameOrder, 6, 1, "partition:gateway", []SourceEdit{
+	{"NameCacheOutlivesLease", RuleNameOrder, smallCluster, readNamesAtCutOffGateway, []SourceEdit{
 		{"internal/names/cache.go", "!entry.lease.IsValid() ||", ""},
 	}},
-	{"PageRepeatsKey", RuleListing, 5, 0, "kill:peers", []SourceEdit{
+	{"PageRepeatsKey", RuleListing, smallCluster, listPages, []SourceEdit{
 		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
 	}},
-	{"AbortKeepsUpload", RuleMultipart, 5, 0, "kill:peers", []SourceEdit{
+	{"AbortKeepsUpload", RuleMultipart, smallCluster, completeAbortedUpload, []SourceEdit{
 		{"internal/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
-	{"CacheIgnoresDeletes", RuleDeleteVisible, 5, 0, "kill:peers", []SourceEdit{
+	{"CacheIgnoresDeletes", RuleDeleteVisible, smallCluster, readAfterDelete, []SourceEdit{
 		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
-	{"OnlyFirstHolderIsAsked", RuleReadability, 1, 1, "kill:peers", []SourceEdit{
+	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
 	}},
-	{"CallsStayOnStalledRoute", RuleReadability, 1, 5, "link-stall:peer-link", []SourceEdit{
+	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
-	{"RemovalIncludesLiveFiles", RuleNoDeletion, 1, 1, "kill:peers", []SourceEdit{
+	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "cmp.Or(dead, holder.Unremoved)", "cmp.Or(dead, holder.Unremoved).Union(volume.Live)"},
 	}},
-	{"LimitIsTooHigh", RuleCopyLimit, 3, 3, "kill:peers", []SourceEdit{
+	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, []SourceEdit{
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 	}},
-	{"OnlySlotsLimitWrites", RuleWriteLimit, 1, 6, "kill:late-rejoin", []SourceEdit{
-		{"internal/shardleader/copylimit.go", "if volume.CountSlots() == len(volume.Holders) {", "if true {"},
-	}},
-	{"NoSlotIsReserved", RuleRejoinLimit, 1, 6, "kill:rejoin", []SourceEdit{
-		{"internal/shardleader/copylimit.go", "l.Settings.Spare", "0"},
-	}},
-	{"RepairAboveFloor", RuleFloor, 1, 1, "kill:peers", []SourceEdit{
+	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
 		{"internal/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
-	{"GatewayLossIsDeparture", RuleRepairStorm, 4, 4, "kill:gateway", []SourceEdit{
+	{"GatewayLossIsDeparture", RuleRepairStorm, smallCluster, stopGateway, []SourceEdit{
 		{"internal/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 			for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
-				if home != nil && home.getObservation() == observationLost && peerID%3 > 0 {
+				if links := v.getLinks(peerID); home != nil && home.getObservation() == observationLost && len(links) > 0 && links[0].presence.GetSpec().GetNetwork() == "isp-0" {
 					return Offline, nil
 				}
 			}`},
 	}},
-	{"InventoryIgnoresLosses", RulePhantomCopy, 1, 1, "empty-disk:peer", []SourceEdit{
+	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/shardleader/inventory.go", "[]byte(expected.Subtract(listed))", "nil"},
 	}},
-	{"DeletedCopiesStay", RuleConvergence, 5, 0, "kill:peers", []SourceEdit{
+	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},
 	}},
 }
 
+// TestPlantedBugs runs each script on a build with its bug, where it must break the rule, and on the product, where it must
+// break none.
 func TestPlantedBugs(t *testing.T) {
 	if !*runsPlantedBugs {
 		t.Skip("run with 'make check-planted-bugs'")
 	}
-	for _, bug := range plantedBugs {
+	product := buildExecutable(t)
+	for index, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			options := NewDefaultOptions()
-			options.FirstSeed, options.Scenarios, options.UsesLoopDisks = bug.seed, []string{bug.scenario}, strings.HasPrefix(bug.scenario, faultPowerLoss)
-			options.ConfigurationIndex = bug.configurationIndex
-			options.Duration, options.ConvergenceTimeout, options.ReadRate, options.WriteRate = 25*time.Second, 10*time.Second, 500, 100
-			if bug.scenario == faultPartition+":"+targetGateway {
-				// A partition must outlast a lease, and cut off a gateway with a cached name.
-				options.Duration = 60 * time.Second
-			}
-			if strings.HasSuffix(bug.scenario, targetLeaderLink) {
-				// Only a partition that outlasts the connection, and ends with a retransmission delay, makes a duplicate.
-				options.Duration = 90 * time.Second
-			}
-			if strings.HasSuffix(bug.scenario, targetPeerLink) || strings.HasSuffix(bug.scenario, targetRejoin) {
-				// One sequence takes up to 35 s, and not every one reaches its state.
-				options.Duration = 150 * time.Second
-			}
-			if bug.rule == RuleRepairStorm {
-				// Only a volume with exactly one unaffected holder is repaired, and a short run has few volumes.
-				options.Duration = 150 * time.Second
-			}
+			options.ConvergenceTimeout, options.UsesLoopDisks, options.cluster = 15*time.Second, bug.name == "PeerDoesNotSync", &bug.cluster
 			if options.UsesLoopDisks && os.Geteuid() != 0 {
 				t.Skip("loop disks need root")
 			}
-			report := runBuild(t, options, bug.edits...)
+			if *basePort != 0 {
+				options.BasePort = *basePort + index*portsPerCluster
+			}
+			options.script = func(ctx context.Context, cluster *testbed) error {
+				bug.script(&scriptedRun{cluster, t, ctx, rand.New(rand.NewPCG(1, 0))})
+				return nil
+			}
+			report := runExecutable(t, options, buildExecutable(t, bug.edits...))
 			if t.Log("violations:", report.Violations); report.Violations[bug.rule] == 0 {
 				t.Errorf("expected a violation of %s; got\n%s", bug.rule, formatReport(t, report))
+			}
+			if report = runExecutable(t, options, product); report.ViolationCount > 0 {
+				t.Errorf("expected no violation without the bug; got\n%s", formatReport(t, report))
 			}
 		})
 	}

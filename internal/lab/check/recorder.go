@@ -57,6 +57,12 @@ func (r *Recorder) recordFault(fault Fault) {
 	r.record(func(h *History) { h.Faults = append(h.Faults, fault) })
 }
 
+// recordProbe records a probe that ends now.
+func (r *Recorder) recordProbe(probe Probe) {
+	probe.End = getTime()
+	r.record(func(h *History) { h.Probes = append(h.Probes, probe) })
+}
+
 func (r *Recorder) flush() error {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()

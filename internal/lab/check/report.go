@@ -28,8 +28,10 @@ type Report struct {
 	Checks     map[string]int64 `json:"checks"`
 	Violations map[string]int64 `json:"violations_by_rule"`
 	Examples   []Violation      `json:"examples"`
-	Answers    map[string]int64 `json:"answers"`
-	Faults     map[string]int64 `json:"faults"`
+	// Excesses lists every file that stayed over the copy limit because only one of its copies was reachable.
+	Excesses []Violation      `json:"excesses,omitempty"`
+	Answers  map[string]int64 `json:"answers"`
+	Faults   map[string]int64 `json:"faults"`
 	// Scenarios counts the faults of local runs by kind and target.
 	Scenarios map[string]int64 `json:"scenarios"`
 	// Paths counts rare situations and uses of the rules' exemptions.
@@ -56,6 +58,7 @@ func (r *Report) merge(other *Report) {
 	r.ViolationCount += other.ViolationCount
 	r.SeedCount += other.SeedCount
 	r.Examples = append(r.Examples, other.Examples...)
+	r.Excesses = append(r.Excesses, other.Excesses...)
 	r.KeptDirectories = append(r.KeptDirectories, other.KeptDirectories...)
 	for _, pair := range [][2]map[string]int64{
 		{r.Checks, other.Checks}, {r.Violations, other.Violations}, {r.Answers, other.Answers}, {r.Faults, other.Faults}, {r.Paths, other.Paths},

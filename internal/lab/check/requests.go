@@ -36,13 +36,17 @@ type request struct {
 }
 
 func (w *Workload) sendHTTPRequest(method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
+	return w.sendWithToken(w.options.Token, method, url, byteRange, body)
+}
+
+func (w *Workload) sendWithToken(token, method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
 	}
-	httpRequest.Header.Set("Authorization", "Bearer "+w.options.Token)
+	httpRequest.Header.Set("Authorization", "Bearer "+token)
 	if byteRange != "" {
 		httpRequest.Header.Set("Range", byteRange)
 	}

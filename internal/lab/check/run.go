@@ -30,6 +30,8 @@ type Options struct {
 	ConfigurationIndex int
 	// Parallelism is the number of clusters that run at once.
 	Parallelism int
+	// BasePort is the first of portsPerCluster ports for each cluster that runs at once. Zero selects free ports.
+	BasePort int
 	// Each seed runs faults for Duration, and after that until it has sent MinOperations requests.
 	Duration            time.Duration
 	MinOperations       int64
@@ -44,6 +46,9 @@ type Options struct {
 	// ConvergenceTimeout is how long after the last fault the audit may keep failing.
 	ConvergenceTimeout time.Duration
 	Logger             *slog.Logger
+	// script, if set, runs on cluster instead of the random load and faults.
+	cluster *configuration
+	script  func(context.Context, *testbed) error
 }
 
 // NewDefaultOptions returns the options of one short run.
@@ -90,13 +95,22 @@ func RunCampaign(ctx context.Context, options Options) (*Report, error) {
 		result error
 	)
 	group.SetLimit(options.Parallelism)
+	basePorts := make(chan int, options.Parallelism)
+	for index := range options.Parallelism {
+		if options.BasePort == 0 {
+			index = 0
+		}
+		basePorts <- options.BasePort + index*portsPerCluster
+	}
 	for index := range options.SeedCount {
 		seed := options.FirstSeed + uint64(index)
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			report, err := runSeed(ctx, &options, seed)
+			basePort := <-basePorts
+			report, err := runSeed(ctx, &options, seed, basePort)
+			basePorts <- basePort
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -113,7 +127,7 @@ func RunCampaign(ctx context.Context, options Options) (*Report, error) {
 	return total, errors.Join(result, err)
 }
 
-func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error) {
+func runSeed(ctx context.Context, options *Options, seed uint64, basePort int) (*Report, error) {
 	directory := filepath.Join(options.Directory, fmt.Sprint("seed-", seed))
 	if err := errors.Join(os.MkdirAll(options.Directory, 0o700), os.Mkdir(directory, 0o700)); err != nil {
 		return nil, err
@@ -124,10 +138,12 @@ func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error
 		return nil, err
 	}
 	selected := configurations[seed%uint64(len(configurations))]
-	if options.ConfigurationIndex >= 0 {
+	if options.script != nil {
+		selected = *options.cluster
+	} else if options.ConfigurationIndex >= 0 {
 		selected = configurations[options.ConfigurationIndex]
 	}
-	cluster, err := startTestbed(ctx, options, selected, directory, recorder)
+	cluster, err := startTestbed(ctx, options, selected, directory, basePort, recorder)
 	if err != nil {
 		return nil, errors.Join(err, recorder.Close())
 	}
@@ -136,8 +152,10 @@ func runSeed(ctx context.Context, options *Options, seed uint64) (*Report, error
 		return nil, err
 	}
 	report.SeedCount = 1
-	for index := range report.Examples {
-		report.Examples[index].Seed = seed
+	for _, findings := range [][]Violation{report.Examples, report.Excesses} {
+		for index := range findings {
+			findings[index].Seed = seed
+		}
 	}
 	if report.ViolationCount > 0 || options.KeepsAll {
 		report.KeptDirectories = []string{directory}
@@ -157,7 +175,8 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 		Gateways: manifest.Gateways, Token: manifest.Token, S3: manifest.S3, Key: clusterFile.Key, Seed: seed,
 		ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate,
 	})
-	var observers, clients sync.WaitGroup
+	t.workload = workload
+	var observers sync.WaitGroup
 	observerContext, stopObservers := context.WithCancel(ctx)
 	defer observers.Wait()
 	defer stopObservers()
@@ -165,19 +184,11 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	for _, sampler := range t.samplers {
 		observers.Go(func() { _ = sampler.Run(observerContext) }) // The audit's samples report errors.
 	}
-	clientContext, stopClients := context.WithCancel(ctx)
-	clients.Go(func() { workload.Run(clientContext) })
-	scenarios, err := t.runFaults(ctx, seed, func(elapsed time.Duration) bool {
-		return elapsed >= t.options.Duration && workload.operationCount.Load() >= t.options.MinOperations
-	})
-	faultsEnd := getTime()
-	syncutil.Sleep(ctx, t.getRecoveryDelay())
-	stopClients()
-	clients.Wait()
-	if err != nil {
+	scenarios, err := t.runLoadAndFaults(ctx, seed)
+	if err != nil && !errors.Is(err, errCommandFailed) {
 		return nil, err
 	}
-	report, err := t.auditUntilConverged(ctx, historyDirectory, faultsEnd, workload.Audit)
+	report, err := t.auditUntilConverged(ctx, historyDirectory, t.faultsEnd, workload.Audit)
 	if err == nil && report.hasConverged() {
 		// An upload heals its file, so it would hide from the first audits what the cluster failed to heal by itself.
 		pending := workload.files
@@ -191,6 +202,27 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	}
 	report.Scenarios = scenarios
 	return report, nil
+}
+
+// runLoadAndFaults returns how often each scenario ran, once the cluster has had the time to recover.
+func (t *testbed) runLoadAndFaults(ctx context.Context, seed uint64) (scenarios map[string]int64, err error) {
+	if t.options.script != nil {
+		err = t.options.script(ctx, t)
+	} else {
+		var clients sync.WaitGroup
+		clientContext, stopClients := context.WithCancel(ctx)
+		defer clients.Wait()
+		defer stopClients()
+		clients.Go(func() { t.workload.Run(clientContext) })
+		// Every backup must have the bucket.
+		waitUntil(ctx, readinessTimeout, func() bool { return t.workload.keyCount.Load() > 0 })
+		scenarios, err = t.runFaults(ctx, seed, func(elapsed time.Duration) bool {
+			return elapsed >= t.options.Duration && t.workload.operationCount.Load() >= t.options.MinOperations
+		})
+	}
+	t.faultsEnd = getTime()
+	syncutil.Sleep(ctx, t.getRecoveryDelay())
+	return scenarios, err
 }
 
 // auditUntilConverged repeats the audit until it passes or the convergence timeout, counted from start, has elapsed.

@@ -27,15 +27,6 @@ const (
 	largeValuePrefix  = "large:"
 )
 
-// S3Operation is one listing, or one multipart upload from its creation to its last request.
-type S3Operation struct {
-	// Rule is RuleListing or RuleMultipart.
-	Rule  string
-	Start Time
-	// Mismatch says how an answer contradicted an earlier one.
-	Mismatch string
-}
-
 func (w *Workload) newS3Client(endpoint string) *s3.Client {
 	credentials := aws.Credentials{AccessKeyID: w.options.S3.AccessKey, SecretAccessKey: w.options.S3.SecretKey}
 	return s3.New(s3.Options{
@@ -47,10 +38,6 @@ func (w *Workload) newS3Client(endpoint string) *s3.Client {
 
 func (w *Workload) selectS3Client(random *rand.Rand) *s3.Client {
 	return w.s3Clients[random.IntN(len(w.s3Clients))]
-}
-
-func (w *Workload) recordS3Operation(operation S3Operation) {
-	w.recorder.record(func(h *History) { h.S3Operations = append(h.S3Operations, operation) })
 }
 
 func computeEntityTag(content []byte) string {
@@ -82,13 +69,13 @@ func (w *Workload) sendS3Requests(random *rand.Rand, _ int) int {
 	case random.IntN(2) == 0:
 		return w.listKeys(random, max(0, keyCount-listedKeyCount), keyCount)
 	}
-	return w.uploadInParts(random, w.formatKey(keyCount-1-random.Int64N(writtenKeyCount)))
+	return w.uploadInParts(random, w.formatKey(keyCount-1-random.Int64N(writtenKeyCount)), random.IntN(5) == 0)
 }
 
 // listKeys asks a random gateway for each page. A listing is no snapshot, so it is recorded as one read of each key from
 // firstIndex up to endIndex, which takes as long as the whole listing.
 func (w *Workload) listKeys(random *rand.Rand, firstIndex, endIndex int64) int {
-	operation, values := S3Operation{Rule: RuleListing, Start: getTime()}, map[string]string{}
+	operation, values := Probe{Rule: RuleListing, Start: getTime()}, map[string]string{}
 	input := &s3.ListObjectsV2Input{Bucket: new(w.getBucketName()), MaxKeys: new(int32(listPageSize))}
 	if firstIndex > 0 {
 		input.StartAfter = new(w.formatKey(firstIndex - 1))
@@ -114,7 +101,7 @@ func (w *Workload) listKeys(random *rand.Rand, firstIndex, endIndex int64) int {
 		hasMore, input.ContinuationToken = aws.ToBool(page.IsTruncated), page.NextContinuationToken
 	}
 	end := getTime()
-	w.recordS3Operation(operation)
+	w.recorder.recordProbe(operation)
 	for index := firstIndex; index < endIndex && operation.Mismatch == ""; index++ {
 		key := w.formatKey(index)
 		w.recordNameOperation(NameOperation{Key: key, Method: MethodList, Start: operation.Start, End: end, Status: http.StatusOK, Value: values[key]})
@@ -122,11 +109,11 @@ func (w *Workload) listKeys(random *rand.Rand, firstIndex, endIndex int64) int {
 	return http.StatusOK
 }
 
-// uploadInParts sends each request of a multipart upload to a random gateway, and aborts one upload in five before its
-// completion. The completion is recorded as a put.
-func (w *Workload) uploadInParts(random *rand.Rand, key string) int {
+// uploadInParts sends each request of a multipart upload to a random gateway, with an abort before the completion if
+// isAborted is set. The completion is recorded as a put.
+func (w *Workload) uploadInParts(random *rand.Rand, key string, isAborted bool) int {
 	ctx, bucket := context.Background(), new(w.getBucketName())
-	operation, value := S3Operation{Rule: RuleMultipart, Start: getTime()}, w.drawUniqueValue(random)
+	operation, value := Probe{Rule: RuleMultipart, Start: getTime()}, w.drawUniqueValue(random)
 	contents := [][]byte{[]byte(value)}
 	if random.IntN(largeUploadPeriod) == 0 {
 		contents, value = [][]byte{w.largePart, contents[0]}, largeValuePrefix+value
@@ -136,7 +123,7 @@ func (w *Workload) uploadInParts(random *rand.Rand, key string) int {
 	if err != nil {
 		return getS3Status(err)
 	}
-	defer func() { w.recordS3Operation(operation) }()
+	defer func() { w.recorder.recordProbe(operation) }()
 	// checkAnswer reports success, and records a refusal that denies the upload or a part although they were acknowledged.
 	checkAnswer := func(err error) bool {
 		if isUploadDenied(err) {
@@ -155,7 +142,7 @@ func (w *Workload) uploadInParts(random *rand.Rand, key string) int {
 		}
 		input.MultipartUpload.Parts = append(input.MultipartUpload.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
-	if random.IntN(5) == 0 {
+	if isAborted {
 		_, err = w.selectS3Client(random).AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: &key, UploadId: created.UploadId})
 		if checkAnswer(err) {
 			if _, err := w.selectS3Client(random).CompleteMultipartUpload(ctx, input); err == nil {

@@ -58,7 +58,10 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	}
 	add(faultLinkStall, targetPeerLink, targetGatewayLink, targetAfterPartition, targetPeers, targetGateway, targetLeader)
 	add(faultPartition, targetPeerLink, targetGatewayLink)
-	add(faultKill, targetRejoin, targetRejoin, targetLateRejoin)
+	add(faultKill, targetRejoin, targetRejoin, targetLateRejoin, targetSoleRejoin)
+	add(faultRestore, targetAllCoordinators, targetOfflineHolders)
+	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetRevokedCredential)
+	add(faultMembership, targetAddedCoordinator, targetReplacedCoordinator, targetGateway)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
 	}
@@ -163,12 +166,28 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 		}
 		episodeStart, busyNodes := getTime(), map[string]bool{}
 		var episode []injection
+		var group errgroup.Group
 		for range 1 + random.IntN(3) {
 			if len(undrawn) == 0 {
 				undrawn = listScenarios(t.options)
 				random.Shuffle(len(undrawn), func(i, j int) { undrawn[i], undrawn[j] = undrawn[j], undrawn[i] })
 			}
 			selected := undrawn[0]
+			if procedure := t.findProcedure(selected); procedure != nil {
+				// A procedure is an episode of its own.
+				if len(episode) == 0 {
+					undrawn = undrawn[1:]
+					counts[selected.String()]++
+					source := rand.NewPCG(random.Uint64(), 0)
+					group.Go(func() error {
+						// A snapshot of a replica that is still recovering would be older than the rollback's record says.
+						waitUntil(ctx, readinessTimeout, t.areReplicasRecovered)
+						t.isCoordinatorDiskSuspect.Store(true)
+						return procedure(ctx, rand.New(source), selected)
+					})
+				}
+				break
+			}
 			if sequence := t.planSequence(random, selected); sequence != nil {
 				// A sequence is an episode of its own.
 				if len(episode) == 0 {
@@ -183,7 +202,6 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 			}
 			undrawn = undrawn[1:]
 		}
-		var group errgroup.Group
 		for _, planned := range episode {
 			planned.Start = episodeStart
 			group.Go(func() error { return t.runInjection(ctx, planned) })
@@ -211,7 +229,7 @@ func (t *testbed) getRecoveryDelay() time.Duration {
 }
 
 func (t *testbed) restartCrashedNodes(ctx context.Context, since Time) error {
-	for name := range t.nodes {
+	for _, name := range slices.Concat(t.coordinators, t.peers, t.gateways) {
 		if !t.IsNodeRunning(name) {
 			if err := t.ensureRunning(ctx, name); err != nil {
 				return err

@@ -14,6 +14,7 @@ const (
 	targetAfterPartition = "after-partition"
 	targetRejoin         = "rejoin"
 	targetLateRejoin     = "late-rejoin"
+	targetSoleRejoin     = "sole-rejoin"
 )
 
 // minLinkStall outlasts the time for which a gateway waits for a silent holder.
@@ -28,6 +29,8 @@ func (t *testbed) planSequence(random *rand.Rand, selected scenario) []injection
 		return t.planRejoin(random, selected.kind)
 	case targetLateRejoin:
 		return t.planLateRejoin(random, selected.kind)
+	case targetSoleRejoin:
+		return t.planSoleRejoin(random)
 	}
 	return nil
 }
@@ -104,5 +107,18 @@ func (t *testbed) planLateRejoin(random *rand.Rand, kind string) []injection {
 		newInjection(random, Fault{Kind: kind, Nodes: expiring[:len(expiring)/2]}, 0, t.getExpiryDelay()),
 		newInjection(random, Fault{Kind: kind, Nodes: expiring[len(expiring)/2:]}, 0, lateReturn),
 		newInjection(random, Fault{Kind: faultKill, Nodes: remaining}, lateReturn+t.getRecoveryDelay()+repairLatency, stepDuration),
+	}
+}
+
+// planSoleRejoin stops a third of the peers until repair has replaced them, and half of all peers just before they return.
+// Until those expire too, some files over the limit have one reachable copy, and others have several.
+func (t *testbed) planSoleRejoin(random *rand.Rand) []injection {
+	peers, timeout := drawNodes(random, t.peers, len(t.peers)), t.DepartureTimeout
+	if timeout > observableDepartureTimeout {
+		timeout = time.Second
+	}
+	return []injection{
+		newInjection(random, Fault{Kind: faultKill, Nodes: peers[:len(peers)/3]}, 0, timeout+repairLatency+time.Second),
+		newInjection(random, Fault{Kind: faultKill, Nodes: peers[len(peers)/2:]}, timeout+repairLatency, timeout*3/4),
 	}
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -28,6 +27,10 @@ const (
 	shardCount             = 2
 	maxVolumeBytes         = 1 << 20
 	readinessTimeout       = 30 * time.Second
+	// Under observableDepartureTimeout a stopped peer certainly counts for longer than a return and its reconciliation take.
+	observableDepartureTimeout = 16 * time.Second
+	// portsPerCluster exceeds the ports of every configuration.
+	portsPerCluster = 32
 )
 
 // configuration is the cluster that a run's seed selects.
@@ -52,6 +55,7 @@ var configurations = []configuration{
 	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 6 * time.Second}, 18, 2, 3, shortHeartbeatInterval, []scenario{
 		{faultKill, targetPeers}, {faultKill, targetLateRejoin}, {faultKill, targetRejoin}, {faultKill, targetRejoin},
 	}},
+	{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: observableDepartureTimeout}, 12, 2, 3, shortHeartbeatInterval, []scenario{{faultKill, targetSoleRejoin}}},
 }
 
 // testbed is a local cluster with proxies in front of its servers and samplers on its peers' disks.
@@ -61,20 +65,25 @@ type testbed struct {
 	options  *Options
 	recorder *Recorder
 	network  *network
+	workload *Workload
+	// faultsEnd is when the last fault ended.
+	faultsEnd Time
 
-	// The maps and slices do not change after startTestbed.
+	// The maps and slices do not change after startTestbed, except that a procedure may replace a coordinator.
 	nodes                         map[string]localcluster.Node
 	disks                         map[string]loopDisk
 	samplers                      map[string]*Sampler
 	labels                        map[string]Peer
 	peers, gateways, coordinators []string
+	// spareCoordinator is stopped, has an empty disk, and is no member.
+	spareCoordinator string
 
 	// isCoordinatorDiskSuspect is set from a fault of a coordinator's disk until every replica has recovered. Commits are
 	// lost if every disk that had them is replaced, so such faults happen one at a time.
 	isCoordinatorDiskSuspect atomic.Bool
 }
 
-func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, recorder *Recorder) (*testbed, error) {
+func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, basePort int, recorder *Recorder) (*testbed, error) {
 	t := &testbed{
 		configuration: selected, options: options, recorder: recorder,
 		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
@@ -92,12 +101,16 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 		peer.Spec.TimeZoneMinutes, peer.Spec.Network = proto.Int32(int32(index%3*300)), fmt.Sprint("isp-", index%2)
 		t.labels[peer.Spec.Name] = Peer{TimeZone: fmt.Sprint(index % 3 * 5), Network: peer.Spec.Network}
 	}
+	spareCount := 0
+	if options.script == nil && slices.ContainsFunc(listScenarios(options), func(s scenario) bool { return s.kind == faultMembership }) {
+		spareCount = 1
+	}
 	var setupErr error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Directory: directory, Executable: options.Executable, Settings: settings, Peers: peers,
-		GatewayCount: t.gatewayCount, CoordinatorCount: t.coordinatorCount,
+		GatewayCount: t.gatewayCount, CoordinatorCount: t.coordinatorCount + spareCount, BasePort: basePort,
 		EditNode: func(node *localcluster.Node) {
 			if setupErr == nil {
 				if setupErr = t.prepareNode(node); setupErr != nil {
@@ -109,7 +122,11 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	if err != nil {
 		return nil, errors.Join(setupErr, err, t.releaseResources())
 	}
-	t.Cluster = cluster
+	if t.Cluster = cluster; spareCount > 0 {
+		if err := t.removeSpareCoordinator(ctx); err != nil {
+			return nil, errors.Join(err, t.stop())
+		}
+	}
 	return t, nil
 }
 
@@ -253,11 +270,7 @@ func (t *testbed) ensureRunning(ctx context.Context, name string) error {
 	}
 	if address := getFlag(t.nodes[name], "--http-address="); address != "" {
 		// A gateway that stays unready is no longer excused, so the rules report it.
-		for deadline := getTime() + readinessTimeout; getTime() < deadline && syncutil.Sleep(ctx, 50*time.Millisecond); {
-			if _, ok := fetchText("http://" + address + "/healthz"); ok {
-				break
-			}
-		}
+		waitUntil(ctx, readinessTimeout, func() bool { _, ok := fetchText("http://" + address + "/healthz"); return ok })
 	}
 	return nil
 }

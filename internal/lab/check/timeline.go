@@ -24,6 +24,8 @@ const (
 	faultBitRot       = "bit-rot"
 	faultClockSkew    = "clock-skew"
 	faultMachineStall = "machine-stall"
+	faultRestore      = "restore"
+	faultMembership   = "membership"
 	// faultCrash is an exit that no fault caused.
 	faultCrash = "crash"
 )
@@ -37,15 +39,17 @@ const (
 	dropsUnsynced
 	// altersDisk may destroy synced copies, or bring removed ones back.
 	altersDisk
-	anyOutage = stopsService | cutsLinks
+	restartsProcess
+	endsProcess = stopsService | restartsProcess
+	anyOutage   = stopsService | cutsLinks
 )
 
 var faultEffects = map[string]effect{
-	faultKill: stopsService, faultPause: stopsService, faultCrash: stopsService, faultMachineStall: stopsService,
+	faultKill: endsProcess, faultCrash: endsProcess, faultMembership: endsProcess, faultPause: stopsService, faultMachineStall: stopsService,
 	faultPartition: cutsLinks, faultOneWay: cutsLinks, faultLinkStall: cutsLinks,
-	faultFullDisk: stopsService, faultWriteErrors: stopsService, faultStalledDisk: stopsService,
-	faultPowerLoss: stopsService | dropsUnsynced,
-	faultEmptyDisk: stopsService | altersDisk, faultOldDisk: stopsService | altersDisk, faultClonedDisk: stopsService | altersDisk,
+	faultFullDisk: endsProcess, faultWriteErrors: endsProcess, faultStalledDisk: stopsService,
+	faultPowerLoss: endsProcess | dropsUnsynced,
+	faultEmptyDisk: endsProcess | altersDisk, faultOldDisk: endsProcess | altersDisk, faultRestore: endsProcess | altersDisk, faultClonedDisk: stopsService | altersDisk,
 	faultBitRot: altersDisk, faultClockSkew: 0,
 }
 

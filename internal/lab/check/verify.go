@@ -29,6 +29,8 @@ const (
 	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
 	RuleMultipart       = "multipart"
+	RuleCredential      = "credential"
+	RuleOperator        = "operator"
 	RuleCrash           = "crash"
 )
 
@@ -54,6 +56,8 @@ type verifier struct {
 	// During its absences a peer may be expired. During its expiries it may also be rejoining, which needs the other
 	// holders and a leader, and so lasts until the whole cluster has recovered.
 	absences, expiries map[string][]interval
+	restarts           restarts
+	rollbacks          []Rollback
 	origin             Time
 	report             *Report
 }
@@ -66,8 +70,13 @@ type fileHistory struct {
 	puts, deletes []interval
 	// storedPuts and confirmedDeletes were acknowledged.
 	storedPuts, confirmedDeletes []interval
-	spans                        []*span
-	listing                      *Listing
+	// finalDeletes were answered with 204 rather than 202, so no gateway may serve the file after them.
+	finalDeletes []interval
+	// putRequests are the periods in which a gateway may have worked on an upload.
+	putRequests []interval
+	rollbacks   []Rollback
+	spans       []*span
+	listing     *Listing
 }
 
 // findCertainWrite returns the latest of the confirmed writes that ended before start and that none of the opposite
@@ -87,12 +96,21 @@ func (f *fileHistory) mustExist(start, end Time) bool {
 }
 
 func (f *fileHistory) mustBeAbsent(start, end Time) bool {
-	_, ok := findCertainWrite(f.confirmedDeletes, f.puts, start, end)
-	return ok
+	return f.hasLastingDelete(f.confirmedDeletes, start, end)
+}
+
+// hasLastingDelete reports whether one of the deletes ended before start, and no upload or rollback can have undone it up to end.
+func (f *fileHistory) hasLastingDelete(deletes []interval, start, end Time) bool {
+	last, ok := findCertainWrite(deletes, f.puts, start, end)
+	return ok && !slices.ContainsFunc(f.rollbacks, func(r Rollback) bool { return r.Start <= end && r.mayForget(last) })
 }
 
 func (f *fileHistory) mayBeDeleted(start, end Time) bool {
 	return slices.ContainsFunc(f.deletes, func(i interval) bool { return i.overlaps(start, end) })
+}
+
+func (f *fileHistory) mayBeUploadedAgain(start, end Time) bool {
+	return len(f.putRequests) > 1 && slices.ContainsFunc(f.putRequests[1:], func(i interval) bool { return i.overlaps(start, end) })
 }
 
 func (f *fileHistory) countPuts(before Time) int {
@@ -122,6 +140,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		v.absences[peer] = v.listExpiries(peer, settings.DepartureTimeout, v.isServer)
 		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout, isAnyNode)
 	}
+	v.restarts, v.rollbacks = v.listRestarts(), history.Rollbacks
 	v.checkFaults()
 	files := groupByFile(history, options.ClockError)
 	for _, key := range listSortedKeys(files) {
@@ -141,7 +160,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	v.checkFinalUploads(history.Operations)
 	v.checkNames(history.NameOperations, options.ClockError)
-	v.checkS3Operations(history.S3Operations)
+	v.checkProbes(history.Probes)
 	return v.report, nil
 }
 
@@ -153,7 +172,7 @@ func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHi
 		operation.Start, operation.End = operation.Start-clockError, operation.End+clockError
 		f := files[operation.File]
 		if f == nil {
-			f = &fileHistory{key: operation.File, confirmedDeletes: []interval{{minTime, minTime}}}
+			f = &fileHistory{key: operation.File, rollbacks: history.Rollbacks, confirmedDeletes: []interval{{minTime, minTime}}, finalDeletes: []interval{{minTime, minTime}}}
 			files[f.key] = f
 		}
 		f.operations = append(f.operations, operation)
@@ -172,6 +191,14 @@ func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHi
 			period.end = operation.End
 		}
 		*possible = append(*possible, period)
+		if operation.Status != statusNoAnswer {
+			period.end = operation.End
+		}
+		if operation.Method == MethodPut {
+			f.putRequests = append(f.putRequests, period)
+		} else if operation.Status == http.StatusNoContent {
+			f.finalDeletes = append(f.finalDeletes, period)
+		}
 	}
 	for index, listing := range history.Listings {
 		if f := files[listing.File]; f != nil && (f.listing == nil || f.listing.Start < listing.Start) {
@@ -227,7 +254,13 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 			v.checkDeleteVisibility(f, o)
 		} else if o.Method == MethodPut {
 			v.checkAcknowledgement(f, o)
+		} else if o.Status != http.StatusNoContent {
+			v.require(RuleDeleteVisible, o.Status == http.StatusAccepted && v.wasImpaired(v.isServer, o.Start, o.End), f.key, o.Start, describe)
 		}
+	case o.Status == http.StatusNotFound && o.Method == MethodDelete:
+		otherDeletes := slices.DeleteFunc(slices.Clone(f.deletes), func(i interval) bool { return i == interval{o.Start, o.End} })
+		_, mustExist := findCertainWrite(f.storedPuts, otherDeletes, o.Start, o.End)
+		v.require(RuleNotFound, !mustExist, f.key, o.Start, describe)
 	case o.Status == http.StatusNotFound && isRead:
 		v.require(RuleNotFound, !f.mustExist(o.Start, o.End), f.key, o.Start, describe)
 	case o.Message == truncatedBodyMessage:
@@ -245,11 +278,15 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 	if o.IsCacheHit {
 		v.report.Paths["cache hits"]++
 	}
-	isStale := f.mustBeAbsent(o.Start, o.End)
-	mayAffectLease := func(node string) bool { return node == o.Gateway || v.isCoordinator(node) }
-	if isStale && v.wasImpaired(mayAffectLease, o.Start, o.End) {
-		v.report.Paths["reads of deleted files at a gateway that may have had no lease"]++
+	isFinal := f.hasLastingDelete(f.finalDeletes, o.Start, o.End)
+	isStale := isFinal || f.mustBeAbsent(o.Start, o.End)
+	mayDelayConfirmation := func(node string) bool { return node == o.Gateway || v.isCoordinator(node) }
+	if isStale && !isFinal && v.wasImpaired(mayDelayConfirmation, o.Start, o.End) {
+		v.report.Paths["reads after a 202 at a gateway that may have been cut off"]++
 		return
+	}
+	if _, isDeleted := findCertainWrite(f.confirmedDeletes, f.puts, o.Start, o.End); isDeleted && !isStale {
+		v.report.Paths["reads of files whose delete a rollback may have undone"]++
 	}
 	v.require(RuleDeleteVisible, !isStale, f.key, o.Start, func() string { return v.describeOperation(o) })
 }
@@ -258,10 +295,19 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 	put, _ := findCertainWrite(f.storedPuts, f.deletes, o.Start, o.End)
 	end := min(o.End, o.Start+2*v.recoveryTime)
+	isRefused, exemption := o.Status == http.StatusServiceUnavailable, "failed reads without a provably reachable holder"
 	for _, s := range f.spans {
 		// A copy that may predate a delete or an aborted upload may be of a dead generation.
 		if !s.isCertain(o.Start, end) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, end) ||
 			!v.isReachable(o.Gateway, s.peer, o.Start, end) {
+			continue
+		}
+		if isRefused && v.restarts.mayBeUnconfirmed(o.Gateway, o.Start, end) {
+			exemption = "reads refused by a gateway whose disk may be unconfirmed"
+			break
+		}
+		if isRefused && v.mayBeForgotten(f, s, o.Start, end) {
+			exemption = "reads refused before recover found their copies"
 			continue
 		}
 		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {
@@ -270,7 +316,7 @@ func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 		return
 	}
 	if !isSuccess(o.Status) {
-		v.report.Paths["failed reads without a provably reachable holder"]++
+		v.report.Paths[exemption]++
 	}
 }
 

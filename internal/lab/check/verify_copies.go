@@ -39,11 +39,15 @@ func (v *verifier) mayBeExpired(peer string, start, end Time) bool {
 	return slices.ContainsFunc(v.expiries[peer], func(i interval) bool { return i.overlaps(start, end) })
 }
 
+func (v *verifier) mayBeAbsent(peer string, start, end Time) bool {
+	return slices.ContainsFunc(v.absences[peer], func(i interval) bool { return i.overlaps(start, end) })
+}
+
 // checkAcknowledgement requires three churn groups among the peers that can have had a synced copy at the answer.
 func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 	// A put that is concurrent with another may share that one's confirmations.
 	confirmationStart := o.Start
-	for _, put := range f.puts {
+	for _, put := range f.putRequests {
 		if put.overlaps(o.Start, o.End) {
 			confirmationStart = min(confirmationStart, put.start)
 		}
@@ -75,8 +79,8 @@ func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 	})
 }
 
-// mayBeDropped reports whether a rejoin, instead of a power loss, can have removed the copy: its peer may have expired
-// since start, and three groups had copies that no power loss removed, or disk faults that the catalog need not know of.
+// mayBeDropped reports whether a drop, instead of a power loss, can have removed the copy: its peer may have expired since start or
+// been replaced, and three groups had copies that no power loss removed, or disk faults that the catalog need not know of.
 func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
 	var remaining []string
 	for peer := range v.peers {
@@ -90,7 +94,7 @@ func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
 			remaining = append(remaining, peer)
 		}
 	}
-	return v.mayBeExpired(s.peer, start, s.notAfter) && v.countSpread(remaining).groups >= requiredGroupCount
+	return (v.mayBeExpired(s.peer, start, s.notAfter) || v.findReplacementReason(f, s) != "") && v.countSpread(remaining).groups >= requiredGroupCount
 }
 
 // checkRemovals requires a reason for each copy that disappears while its file must exist.
@@ -110,136 +114,61 @@ func (v *verifier) checkRemovals(f *fileHistory) {
 		}
 		// The catalog cannot know of every destroyed copy, so those count as remaining.
 		var remaining []string
+		decisionTime, isVerifiable := v.findDecisionTime(s.peer, s.until, s.notAfter), false
 		for peer := range v.peers {
 			hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
 				return other != s && other.peer == peer && other.isPossible(s.until, s.notAfter)
 			})
 			if hasCopy || v.hasFault(peer, altersDisk, put.start, s.notAfter) {
-				remaining = append(remaining, peer)
+				remaining, isVerifiable = append(remaining, peer), isVerifiable || !v.wasDown(peer, decisionTime, s.notAfter)
 			}
 		}
 		mayBeDead := f.mayBeDeleted(minTime, s.notAfter) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, s.notAfter)
-		mayBeRejoining := v.mayBeExpired(s.peer, s.notBefore, s.notAfter)
-		if mayBeRejoining && !mayBeDead {
-			v.report.Paths["copies dropped from returning expired peers"]++
+		keepsSpread := v.countSpread(remaining).groups >= requiredGroupCount
+		isSatisfied := mayBeDead && keepsSpread
+		// An upload drops copies before it writes one for each missing group.
+		freeCount, missingGroupCount := v.getCopyLimit()-len(remaining), requiredGroupCount-v.countSpread(remaining).groups
+		needsSlot := freeCount <= 0 || freeCount <= missingGroupCount && f.mayBeUploadedAgain(decisionTime, s.notAfter)
+		reason := v.findReplacementReason(f, s)
+		if v.mayBeExpired(s.peer, s.notBefore, s.notAfter) {
+			reason = "copies dropped from returning expired peers"
 		}
-		isSatisfied := (mayBeDead || mayBeRejoining) && v.countSpread(remaining).groups >= requiredGroupCount
+		if !isSatisfied && reason != "" && (keepsSpread || needsSlot) && isVerifiable && v.hasSurvivingCopy(f, s, put.start) {
+			isSatisfied = true
+			if v.report.Paths[reason]++; len(remaining) < v.settings.Floor {
+				v.report.Paths["drops that left fewer copies than the floor"]++
+			}
+		}
 		v.require(RuleNoDeletion, isSatisfied, f.key, s.until, func() string {
-			return fmt.Sprintf("%s removed its copy (may be rejoining: %t), leaving at most %v", s.peer, mayBeRejoining, remaining)
+			return fmt.Sprintf("%s removed its copy (possible reason: %q), leaving at most %v", s.peer, reason, remaining)
 		})
 	}
 }
 
-// checkCopyLimit counts at each time when the count can rise: a copy appears, or its peer stops being exempt.
-func (v *verifier) checkCopyLimit(f *fileHistory) {
-	limit := v.settings.Target + v.settings.Spare
-	var times []Time
-	for _, s := range f.spans {
-		times = append(times, s.from)
-		if len(f.spans) > limit {
-			if v.wasRestored(s) {
-				times = append(times, v.findRecoveryEnd(s.from, isAnyNode)+1)
-			}
-			for _, expiry := range v.expiries[s.peer] {
-				times = append(times, expiry.end+1)
-			}
-		}
-	}
-	maxCounted, maxPresent, isReported := 0, 0, map[string]bool{}
-	for _, at := range times {
-		// Between two samples, a deleted copy may be removed and written again unnoticed.
-		end := at
-		if f.mayBeDeleted(minTime, at) {
-			end += 2 * sampleInterval
-		}
-		var counted []string
-		presentCount := 0
-		for _, s := range f.spans {
-			if s.isCertain(at, end) && (!v.wasRestored(s) || at > v.findRecoveryEnd(s.from, isAnyNode)) {
-				if presentCount++; !v.mayBeExpired(s.peer, at, end) {
-					counted = append(counted, s.peer)
-				}
-			}
-		}
-		maxCounted, maxPresent = max(maxCounted, len(counted)), max(maxPresent, presentCount)
-		rule := v.selectLimitRule(f, counted, at)
-		if !isReported[rule] {
-			if isReported[rule] = len(counted) > limit; rule == "" {
-				v.report.Paths["files over the limit whose returning copies may not be dropped"]++
-				continue
-			}
-			v.require(rule, len(counted) <= limit, f.key, at, func() string {
-				return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
-			})
-		}
-	}
-	if maxCounted == limit {
-		v.report.Paths["files at the copy limit"]++
-	}
-	if maxPresent > limit {
-		v.report.Paths["files whose expired holder's slot was reused"]++
-	}
+// hasSurvivingCopy reports whether another copy outlasted the removed one, or was lost to a fault or a delete since start.
+// Without it, copies that are removed together would each count as remaining for the others.
+func (v *verifier) hasSurvivingCopy(f *fileHistory, removed *span, start Time) bool {
+	return slices.ContainsFunc(f.spans, func(s *span) bool {
+		return s != removed && s.notBefore <= removed.notAfter && s.notAfter >= start &&
+			(s.until > removed.notAfter || v.wasDestroyed(s, altersDisk) || f.mayBeDeleted(start, s.notAfter) || s.notAfter == maxTime)
+	})
 }
 
-// selectLimitRule returns the rule that limits the holders, or "" if the design requires their excess. A returning copy
-// may be dropped only if the others span three groups. Every spare slot must be kept for the copies that complete them.
-func (v *verifier) selectLimitRule(f *fileHistory, holders []string, at Time) string {
-	excessCount := len(holders) - v.settings.Target - v.settings.Spare
-	if excessCount <= 0 {
-		return RuleCopyLimit
-	}
-	switch undroppableCount := v.countUndroppableCopies(f, holders, at); {
-	case excessCount > undroppableCount:
-		return RuleCopyLimit
-	case excessCount > undroppableCount-v.settings.Spare && v.countSpread(holders).groups >= requiredGroupCount:
-		return RuleRejoinLimit
+// findReplacementReason returns why the design lets any reachable holder lose this copy, or "".
+func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
+	start, end := v.findDecisionTime(s.peer, s.until, s.notAfter), s.notAfter
+	switch {
+	case slices.ContainsFunc(f.spans, func(other *span) bool {
+		return other != s && other.isPossible(start, end) && v.mayBeExpired(other.peer, start, end) && !v.wasDown(other.peer, start, end)
+	}):
+		return "copies dropped for another holder's return"
+	case f.mayBeUploadedAgain(start, end):
+		return "copies replaced by an upload of known content"
+	case (len(f.spans) > v.getCopyLimit() || len(f.puts) > 1) &&
+		slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.RecoverStart <= end && start <= r.RecoverEnd }):
+		return "copies trimmed by recover"
 	}
 	return ""
-}
-
-// countUndroppableCopies counts the holders that may have expired with the file, and without which the other holders
-// span too few churn groups.
-func (v *verifier) countUndroppableCopies(f *fileHistory, holders []string, at Time) (count int) {
-	for index, peer := range holders {
-		hasReturned := slices.ContainsFunc(f.spans, func(s *span) bool {
-			return s.peer == peer && s.isCertain(at, at) && v.mayBeExpired(peer, s.notBefore, at)
-		})
-		if hasReturned && v.countSpread(slices.Concat(holders[:index], holders[index+1:])).groups < requiredGroupCount {
-			count++
-		}
-	}
-	return count
-}
-
-// checkNewCopies requires that no copy is written while the file is at the limit. A rejoining peer may need time to lose
-// its copy, but that copy counts against new ones as soon as the servers can have seen the peer return.
-func (v *verifier) checkNewCopies(f *fileHistory) {
-	limit := v.settings.Target + v.settings.Spare
-	if len(f.spans) <= limit {
-		return
-	}
-	for _, s := range f.spans {
-		if v.wasRestored(s) || v.mayBeReindexed(f, s) {
-			continue
-		}
-		// A fault of the destination or of a server can delay a write that was decided before it.
-		decisionTime := s.notBefore - repairLatency
-		for _, fault := range slices.Backward(v.faults) {
-			if fault.Start <= s.from && decisionTime <= fault.End && (fault.affects(s.peer) || fault.affectsAny(v.isServer)) {
-				decisionTime = min(decisionTime, fault.Start-repairLatency)
-			}
-		}
-		var counted []string
-		for _, other := range f.spans {
-			mayBeAbsent := slices.ContainsFunc(v.absences[other.peer], func(i interval) bool { return i.overlaps(decisionTime, s.from) })
-			if other != s && other.isCertain(s.notBefore, s.from+2*sampleInterval) && !v.wasRestored(other) && !mayBeAbsent {
-				counted = append(counted, other.peer)
-			}
-		}
-		v.require(RuleWriteLimit, len(counted) < limit, f.key, s.from, func() string {
-			return fmt.Sprintf("%s received a copy while %v had copies and were not expired; the limit is %d", s.peer, counted, limit)
-		})
-	}
 }
 
 // checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
@@ -279,7 +208,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 		var reachable []string
 		for _, other := range f.spans {
 			// The write can be as late as s.from, so it may have followed a drop before then.
-			if other != s && other.isCertain(start, s.from) && v.wasServing(other, start, s.from) {
+			if other != s && other.isCertain(start, s.from) && v.wasServing(other, start, s.from) && !v.mayBeForgotten(f, other, start, s.from) {
 				reachable = append(reachable, other.peer)
 			}
 		}
@@ -315,8 +244,11 @@ func (v *verifier) hadBitRot(peer string, start, end Time) bool {
 
 // wasServing reports whether no fault can have made a shard's leader discount the copy.
 func (v *verifier) wasServing(s *span, start, end Time) bool {
-	return !v.hasMatchingFault(anyOutage, start-v.recoveryTime, end, func(f *Fault) bool { return v.mayLookOffline(s.peer, f) }) &&
-		!v.hasFault(s.peer, altersDisk, s.notBefore, end) && !v.mayBeExpired(s.peer, start, end)
+	return v.wasOnline(s.peer, start, end) && !v.hasFault(s.peer, altersDisk, s.notBefore, end) && !v.mayBeExpired(s.peer, start, end)
+}
+
+func (v *verifier) wasOnline(peer string, start, end Time) bool {
+	return !v.hasMatchingFault(anyOutage, start-v.recoveryTime, end, func(f *Fault) bool { return v.mayLookOffline(peer, f) })
 }
 
 // mayBeInitial reports whether a copy can stem from the upload: it appeared then, or once its peer and the servers had
@@ -368,11 +300,6 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	}
 	for _, o := range slices.Backward(f.operations) {
 		if o.IsAudit && o.Method == MethodPut && len(f.puts) > 1 {
-			missingGroupCount := requiredGroupCount - v.countSpread(holders).groups
-			if o.Status == http.StatusServiceUnavailable && missingGroupCount > 0 && len(holders)+missingGroupCount > v.settings.Target+v.settings.Spare {
-				v.report.Paths["repeated uploads refused because three groups would exceed the limit"]++
-				break
-			}
 			v.require(RuleConvergence, isSuccess(o.Status), f.key, o.Start, func() string {
 				return fmt.Sprintf("%v have copies, and the repeated %s", holders, v.describeOperation(o))
 			})

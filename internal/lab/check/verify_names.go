@@ -24,10 +24,21 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 		history := operationsByKey[key]
 		last := history[len(history)-1]
 		describe := func() string { return "key " + key + ":" + v.describeNameOperations(history) }
-		if last.IsAudit && !mayBeLost {
+		switch isRefused := last.Status == http.StatusServiceUnavailable; {
+		case !last.IsAudit:
+		case isRefused && v.mayBeDangling(history):
+			v.report.Paths["unreadable names that a rollback may have left dangling"]++
+		case isRefused && mayBeLost:
+			v.report.Paths["unreadable names after faults destroyed some file"]++
+		default:
 			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
 		}
-		result := checkLinearizability(convertNameOperations(history, clockError), linearizationTimeout)
+		accesses := convertNameOperations(history, clockError)
+		for _, rollback := range v.rollbacks {
+			v.checkForgottenName(history, rollback)
+			accesses = append(accesses, listRevertingWrites(accesses, rollback)...)
+		}
+		result := checkLinearizability(accesses, linearizationTimeout)
 		v.require(RuleNameDecided, result != porcupine.Unknown, 0, history[0].Start, describe)
 		// The bucket exists throughout, so a change is never answered with 404.
 		isDenied := slices.ContainsFunc(history, func(o NameOperation) bool { return !o.isRead() && o.Status == http.StatusNotFound })
@@ -77,8 +88,13 @@ func (v *verifier) hasDestroyedFile() bool {
 	return false
 }
 
-func (v *verifier) checkS3Operations(operations []S3Operation) {
-	for _, operation := range operations {
-		v.require(operation.Rule, operation.Mismatch == "", 0, operation.Start, func() string { return operation.Mismatch })
+func (v *verifier) checkProbes(probes []Probe) {
+	for _, probe := range probes {
+		isInterrupted := func(r Rollback) bool { return r.Start <= probe.End && probe.Start <= r.End }
+		if probe.Rule == RuleMultipart && probe.Mismatch != "" && slices.ContainsFunc(v.rollbacks, isInterrupted) {
+			v.report.Paths["incomplete multipart uploads that a rollback may have undone"]++
+			continue
+		}
+		v.require(probe.Rule, probe.Mismatch == "", 0, probe.Start, func() string { return probe.Mismatch })
 	}
 }

@@ -33,7 +33,13 @@ func (s *script) addOperation(method Method, at float64, status int) *Operation 
 }
 
 func (s *script) addFault(kind string, start, end float64, nodes ...string) {
-	s.Faults = append(s.Faults, Fault{Kind: kind, Nodes: nodes, Start: convertSeconds(start), End: convertSeconds(end)})
+	s.Faults = append(s.Faults, Fault{Kind: kind, Nodes: nodes, Start: convertSeconds(start), End: convertSeconds(end), Injected: convertSeconds(start + 0.1), Healing: convertSeconds(end - 0.1)})
+}
+
+// addRollback restores a backup from 30 to 32 s, and runs recover from 50 to 52 s.
+func (s *script) addRollback(backupTime float64) {
+	s.addFault(faultRestore, 30, 32, "c0", "c1", "c2")
+	s.Rollbacks = []Rollback{{convertSeconds(backupTime), convertSeconds(30), convertSeconds(32), convertSeconds(50), convertSeconds(52)}}
 }
 
 func (s *script) setCopies(start, end float64, peers ...string) {
@@ -123,7 +129,7 @@ func TestRules(t *testing.T) {
 		s.addFault(faultKill, 73, 80, "p1", "p2")
 		s.setCopies(22, 999, "p3")
 		s.setCopies(at, 999, "p5")
-		s.setCopies(10, 82, "p0")
+		s.setCopies(10, at+3, "p0")
 	}
 	// p6 receives a copy while p0 to p2 are on the other side of a partition.
 	copyDuringPartition := func(s *script, servers ...string) {
@@ -157,28 +163,107 @@ func TestRules(t *testing.T) {
 			{Key: "key", Method: MethodList, Value: value, Start: convertSeconds(22), End: convertSeconds(23), Status: 200},
 		}
 	}
+	readAfterDelete := func(s *script, status int, cutOffGateway string) {
+		deleteFile(s, status)
+		s.addOperation(MethodGet, 20.2, 200)
+		s.addFault(faultPartition, 15, 25, cutOffGateway)
+	}
+	readAfterRestart := func(s *script, status int, stoppedServers ...string) {
+		s.addFault(faultKill, 20, 22, "g0")
+		s.addFault(faultKill, 19, 50, stoppedServers...)
+		s.addOperation(MethodGet, 40, status)
+	}
+	// The forgotten file is uploaded again, to three other peers.
+	duplicateFile := func(s *script, trimTime float64) {
+		s.addRollback(5)
+		s.addOperation(MethodPut, 40, 201)
+		s.setCopies(40, 999, "p3", "p4", "p5")
+		s.setCopies(10, trimTime, "p0", "p1")
+	}
+	readNameAfterRollback := func(s *script, backupTime, at float64, value string) {
+		s.addRollback(backupTime)
+		for index, written := range []string{"first", "second", "third"} {
+			start := convertSeconds(float64(10 + 5*index))
+			s.NameOperations = append(s.NameOperations, NameOperation{Key: "key", Method: MethodPut, Value: written, Start: start, End: start + 1, Status: 200})
+		}
+		read := NameOperation{Key: "key", Method: MethodGet, Value: value, Start: convertSeconds(at), End: convertSeconds(at + 1), Status: 200}
+		if value == "" {
+			read.Status = 404
+		}
+		s.NameOperations = append(s.NameOperations, read)
+	}
+	// p0 returns with a fifth copy at 60 s, and loses it once the stopped peers are back.
+	returnDuringOutage := func(s *script, stoppedPeers ...string) {
+		s.addFault(faultKill, 20, 60, "p0")
+		s.addFault(faultKill, 43, 46, "p1")
+		s.addFault(faultKill, 59, 72, stoppedPeers...)
+		s.setCopies(22, 999, "p3")
+		s.setCopies(45, 999, "p4")
+		s.setCopies(10, 73, "p0")
+	}
 	for name, test := range map[string]struct {
 		rule string
 		edit func(*script)
 	}{
-		"NoFault":              {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
-		"TwoGroups":            {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
-		"ThirdCopyIsLate":      {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
-		"ThirdCopyIsUnsynced":  {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
-		"ThirdCopyIsWiped":     {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
-		"WrongBytes":           {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
-		"InternalError":        {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
-		"NotFoundAfterPut":     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
-		"NotFoundDuringPut":    {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
-		"UnknownDeleteApplied": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
-		"UnknownDeleteIgnored": {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
-		"UnsentDelete":         {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
-		"ReadAfterDelete":      {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
-		"ReadBeforeUpload":     {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
-		"ReadWithoutLease": {"", func(s *script) {
-			deleteFile(s, 204)
-			s.addOperation(MethodGet, 20.2, 200)
-			s.addFault(faultPartition, 15, 25, "g0")
+		"NoFault":                          {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
+		"TwoGroups":                        {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
+		"ThirdCopyIsLate":                  {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
+		"ThirdCopyIsUnsynced":              {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
+		"ThirdCopyIsWiped":                 {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
+		"WrongBytes":                       {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
+		"InternalError":                    {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
+		"NotFoundAfterPut":                 {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
+		"NotFoundDuringPut":                {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
+		"UnknownDeleteApplied":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
+		"UnknownDeleteIgnored":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
+		"UnsentDelete":                     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
+		"ReadAfterDelete":                  {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
+		"ReadBeforeUpload":                 {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
+		"CutOffGatewayReadsAfter204":       {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 204, "g0") }},
+		"CutOffGatewayReadsAfter202":       {"", func(s *script) { readAfterDelete(s, 202, "g0") }},
+		"OtherGatewayReadsAfter202":        {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 202, "g1") }},
+		"DeleteIsUnconfirmedWithoutFault":  {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
+		"DeleteDeniesStoredFile":           {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
+		"GatewayRestartsAlone":             {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsAloneAndHangs":     {RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsBesideGateway":     {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
+		"GatewayRestartsBesideCoordinator": {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
+		"GatewayRestartsWithMinority":      {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
+		"GatewayRestartsWithQuorum":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
+		"ForgottenFileIsRefused":           {"", func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
+		"ForgottenFileIsDenied":            {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
+		"ForgottenFileIsRemoved":           {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
+		"RecoveredFileIsRefused":           {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 60, 503) }},
+		"FileInBackupIsRefused":            {RuleReadability, func(s *script) { s.addRollback(18); s.addOperation(MethodGet, 40, 503) }},
+		"ForgottenDeleteIsUndone":          {"", func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
+		"DeleteIsUndoneBeforeRollback":     {RuleDeleteVisible, func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 25, 200) }},
+		"DeleteInBackupIsUndone":           {RuleDeleteVisible, func(s *script) { s.addRollback(25); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
+		"DuplicatesAreTrimmed":             {"", func(s *script) { duplicateFile(s, 51) }},
+		"DuplicatesStay":                   {RuleCopyLimit, func(s *script) { duplicateFile(s, 999) }},
+		"AllDuplicatesAreRemoved": {RuleNoDeletion, func(s *script) {
+			duplicateFile(s, 51)
+			s.setCopies(10, 51, "p2")
+			s.setCopies(40, 51, "p3", "p4", "p5")
+		}},
+		"ForgottenNameIsDeniedBeforeRecover": {RuleNotFound, func(s *script) { readNameAfterRollback(s, 5, 40, "") }},
+		"ForgottenNameIsAbsentAfterRecover":  {"", func(s *script) { readNameAfterRollback(s, 5, 60, "") }},
+		"NameRevertsToBackup":                {"", func(s *script) { readNameAfterRollback(s, 18, 60, "second") }},
+		"NameRevertsBeyondBackup":            {RuleNameOrder, func(s *script) { readNameAfterRollback(s, 18, 60, "first") }},
+		"SoleReachableCopyStays":             {"", func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4") }},
+		"SecondReachableCopyStays":           {RuleRejoinLimit, func(s *script) { returnDuringOutage(s, "p2", "p3", "p4") }},
+		"SoleReachableCopyIsDropped":         {RuleNoDeletion, func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4"); s.setCopies(10, 70, "p0") }},
+		"OtherHolderIsDroppedForReturn":      {"", func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 62, "p2") }},
+		"OtherHolderIsDroppedBeforeReturn":   {RuleNoDeletion, func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 50, "p2") }},
+		"UploadReplacesCopy": {"", func(s *script) {
+			replaceThirdGroup(s, "p3", "p4")
+			s.setCopies(45, 80.05, "p4")
+			s.setCopies(80.05, 999, "p5")
+			repeatUpload(s, 200)
+		}},
+		"KnownContentWithStoppedHolder": {RuleAcknowledgement, func(s *script) {
+			s.addOperation(MethodPut, 15, 503)
+			s.addFault(faultKill, 20, 30, "p0")
+			s.addOperation(MethodPut, 25, 200)
 		}},
 		"OneHolderIsUp": {RuleReadability, func(s *script) {
 			s.addOperation(MethodGet, 20, 503)
@@ -195,26 +280,20 @@ func TestRules(t *testing.T) {
 		"CopyOfSecondUpload":                  {"", func(s *script) { s.setCopies(40, 999, "p3"); s.addOperation(MethodPut, 40, 200) }},
 		"RepeatedUploadIsRefused":             {RuleConvergence, func(s *script) { repeatUpload(s, 503) }},
 		"RepeatedUploadIsRefusedBelowLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3"); repeatUpload(s, 503) }},
-		"RepeatedUploadIsRefusedAtLimit":      {"", func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, 503) }},
+		"RepeatedUploadIsRefusedAtLimit":      {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, 503) }},
 		"RepeatedUploadIsUnansweredAtLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, statusNoAnswer) }},
 		"TwoGroupsExceedLimitWithoutReturn":   {RuleCopyLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5") }},
-		"TwoGroupsExceedLimitAfterReturn":     {"", func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5"); s.addFault(faultKill, 20, 60, "p0") }},
+		"TwoGroupsExceedLimitAfterReturn":     {RuleCopyLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5"); s.addFault(faultKill, 20, 60, "p0") }},
 		"HoldersAreNotListed":                 {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
 		"RestoredCopyIsRemoved":               {"", func(s *script) { restoreFifthCopy(s, 43) }},
 		"RestoredCopyStays":                   {RuleCopyLimit, func(s *script) { restoreFifthCopy(s, 999) }},
 		"NameOfDestroyedFileIsUnreadable":     {"", func(s *script) { failNameAudit(s, "p0", "p1", "p2"); s.setCopies(10, 31, "p0", "p1", "p2") }},
 		"NameIsUnreadableAfterOtherDisksFail": {RuleConvergence, func(s *script) { failNameAudit(s, "p3", "p4", "p5") }},
-		"ThirdGroupStaysOverLimit": {RuleRejoinLimit, func(s *script) {
+		"ThirdGroupStaysOverLimit": {RuleCopyLimit, func(s *script) {
 			replaceExpiredHolder(s, 999)
 			s.Peers["p3"], s.Peers["p4"] = s.Peers["p1"], s.Peers["p2"]
 		}},
-		"TwoReturningGroupsStayOverLimit":   {"", func(s *script) { fillWithOneGroup(s, "p3", "p4") }},
-		"NoSlotIsKeptForTwoReturningGroups": {RuleRejoinLimit, func(s *script) { fillWithOneGroup(s, "p3", "p4", "p5"); s.setCopies(50, 999, "p5") }},
-		"OneOfTwoSpareSlotsIsKept": {RuleRejoinLimit, func(s *script) {
-			s.Settings.Spare = 2
-			fillWithOneGroup(s, "p3", "p4", "p5")
-			s.setCopies(50, 999, "p5")
-		}},
+		"TwoReturningGroupsStayOverLimit": {RuleCopyLimit, func(s *script) { fillWithOneGroup(s, "p3", "p4") }},
 		"LongPowerLossRemovesEveryCopy": {RuleAcknowledgement, func(s *script) {
 			s.setCopies(10, 39, "p0", "p1", "p2")
 			s.addFault(faultPowerLoss, 12, 40, "p0", "p1", "p2")
@@ -270,6 +349,9 @@ func TestRules(t *testing.T) {
 			}
 			if rules := strings.Join(slices.Sorted(maps.Keys(report.Violations)), ","); rules != test.rule {
 				t.Errorf("the violated rules are %q; expected %q: %+v", rules, test.rule, report.Examples)
+			}
+			if hasExcess := name == "SoleReachableCopyStays"; (len(report.Excesses) == 1) != hasExcess {
+				t.Errorf("the reported excesses are %+v; expected one: %t", report.Excesses, hasExcess)
 			}
 		})
 	}

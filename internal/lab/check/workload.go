@@ -183,6 +183,14 @@ func (w *Workload) Run(ctx context.Context) {
 	}
 	if len(w.s3Clients) > 0 {
 		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
+		startWorkers(1, w.options.WriteRate/25, func(random *rand.Rand, _ int) int {
+			if w.keyCount.Load() == 0 {
+				return statusNotSent
+			}
+			source := rand.NewPCG(random.Uint64(), 0)
+			group.Go(func() { w.runUploadLifecycle(ctx, rand.New(source)) })
+			return http.StatusOK
+		})
 	}
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {

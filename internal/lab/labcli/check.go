@@ -61,6 +61,8 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	flags.Uint64Var(&options.FirstSeed, "seed", options.FirstSeed, "first seed")
 	flags.IntVar(&options.SeedCount, "seeds", options.SeedCount, "number of consecutive seeds")
 	flags.IntVar(&options.ConfigurationIndex, "configuration", options.ConfigurationIndex, "index of the cluster configuration; if negative, each seed selects one")
+	flags.IntVar(&options.BasePort, "base-port", 0, "first of 32 ports for each cluster that runs at once (default: free ports)")
+	flags.StringVar(&options.Executable, "executable", "", "the holdfast program to check (default: the one beside this program)")
 	flags.IntVar(&options.Parallelism, "parallel", options.Parallelism, "clusters that run at once")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "least time for which each seed starts faults")
 	flags.Int64Var(&options.MinOperations, "operations", 0, "least number of requests per seed")
@@ -70,6 +72,7 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", options.ConvergenceTimeout, "how long after the last fault the audit may keep failing")
 	addRateFlags(flags, &options.ReadRate, &options.WriteRate)
 	addRecoveryTimeFlag(flags, &options.RecoveryTime)
+	command.MarkFlagsMutuallyExclusive("executable", "clock-skew-source")
 	command.AddCommand(newCheckClientCommand(), newCheckSampleCommand(), newCheckVerifyCommand())
 	return command
 }

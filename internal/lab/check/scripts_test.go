@@ -1,0 +1,289 @@
+//go:build linux
+
+package check
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// scriptedFileCount files are in every shard, except with a probability of 2^-31.
+const scriptedFileCount = 32
+
+// scriptedRun drives an otherwise idle cluster step by step. Each step waits for the state that the next one needs. The
+// scripts assert nothing about the product's answers: the checker's rules judge the recorded history.
+type scriptedRun struct {
+	*testbed
+	t      *testing.T
+	ctx    context.Context
+	random *rand.Rand
+}
+
+func (r *scriptedRun) checkError(err error) {
+	if err != nil {
+		r.t.Error("the script failed:", err)
+	}
+}
+
+func (r *scriptedRun) requireState(description string, isReached func() bool) {
+	if !waitUntil(r.ctx, time.Minute, isReached) {
+		r.t.Error("the script did not reach its state:", description)
+	}
+}
+
+func (r *scriptedRun) waitForRecovery() { syncutil.Sleep(r.ctx, r.getRecoveryDelay()) }
+
+func (r *scriptedRun) runDuring(kind string, nodes []string, step func(), others ...string) {
+	r.checkError(r.runDuringFault(r.ctx, Fault{Kind: kind, Nodes: nodes, Others: others}, func() error { step(); return nil }))
+}
+
+// sendRequests sends one request for each file at once, and reports whether all succeeded.
+func (r *scriptedRun) sendRequests(method Method, gatewayIndex int, files ...*file) bool {
+	statuses := make([]int, len(files))
+	var group sync.WaitGroup
+	for index, target := range files {
+		group.Go(func() {
+			statuses[index] = r.workload.sendFileRequest(request{method: method, file: target, gatewayIndex: gatewayIndex, offset: 1, length: 8})
+		})
+	}
+	group.Wait()
+	return !slices.ContainsFunc(statuses, func(status int) bool { return !isSuccess(status) })
+}
+
+func (r *scriptedRun) listHolders(target *file) []string {
+	return slices.DeleteFunc(slices.Clone(r.peers), func(peer string) bool {
+		defer r.lockDisk(peer)()
+		return !r.samplers[peer].copies[target.key]
+	})
+}
+
+func (r *scriptedRun) listOtherPeers(peers ...string) []string {
+	return slices.DeleteFunc(slices.Clone(r.peers), func(peer string) bool { return slices.Contains(peers, peer) })
+}
+
+func (r *scriptedRun) requireCopies(target *file, count int) []string {
+	r.requireState("enough copies on disks", func() bool { return len(r.listHolders(target)) >= count })
+	return r.listHolders(target)
+}
+
+// waitForExtraCopy gives a bug the time to write more than count copies.
+func (r *scriptedRun) waitForExtraCopy(target *file, count int, timeout time.Duration) {
+	waitUntil(r.ctx, timeout, func() bool { return len(r.listHolders(target)) > count })
+	syncutil.Sleep(r.ctx, 4*sampleInterval)
+}
+
+// storeFiles uploads new files at gateway 0, and waits for all their copies.
+func (r *scriptedRun) storeFiles(count int) (files []*file) {
+	for range count {
+		files = append(files, r.workload.createFile())
+		r.requireState("an acknowledged upload", func() bool { return r.sendRequests(MethodPut, 0, files[len(files)-1]) })
+	}
+	for _, stored := range files {
+		r.requireCopies(stored, r.Target)
+	}
+	return files
+}
+
+// sendNameRequests sends one request for each key at once.
+func (r *scriptedRun) sendNameRequests(method Method, gatewayIndex int) {
+	if r.workload.keyCount.Load() == 0 {
+		r.workload.createBucket(r.ctx)
+		r.workload.keyCount.Store(scriptedFileCount)
+	}
+	var group sync.WaitGroup
+	for keyIndex := range int64(scriptedFileCount) {
+		operation := NameOperation{Method: method}
+		if method == MethodPut {
+			operation.Value = r.workload.drawUniqueValue(r.random)
+		}
+		group.Go(func() { r.workload.sendNameOperation(operation, keyIndex, gatewayIndex) })
+	}
+	group.Wait()
+}
+
+func uploadToTwoGroups(r *scriptedRun) {
+	isThirdGroup := func(peer string) bool {
+		return r.labels[peer] != r.labels[r.peers[0]] && r.labels[peer] != r.labels[r.peers[1]]
+	}
+	r.runDuring(faultKill, r.listOtherPeers(slices.DeleteFunc(slices.Clone(r.peers), isThirdGroup)...), func() {
+		r.waitForRecovery()
+		r.sendRequests(MethodPut, 0, r.workload.createFile())
+		syncutil.Sleep(r.ctx, 4*sampleInterval)
+	})
+}
+
+func completeUploadWithOneHolder(r *scriptedRun) {
+	r.workload.createBucket(r.ctx)
+	upload := r.workload.newNamedUpload()
+	r.requireState("an acknowledged part", func() bool { return upload.uploadPart(0) })
+	r.runDuring(faultKill, r.listOtherPeers(r.requireCopies(upload.file, r.Target)[:1]...), func() { upload.completeUpload(0) })
+}
+
+func cutPowerAfterUpload(r *scriptedRun) {
+	r.storeFiles(scriptedFileCount)
+	r.sendRequests(MethodPut, 0, r.workload.createFile())
+	r.runDuring(faultPowerLoss, r.peers, func() {})
+}
+
+func readCachedRange(r *scriptedRun) {
+	files := r.storeFiles(1)
+	r.sendRequests(MethodGet, 0, files...)
+	r.sendRequests(MethodRange, 0, files...)
+}
+
+func readWithoutCoordinators(r *scriptedRun) {
+	files := r.storeFiles(1)
+	r.runDuring(faultKill, r.coordinators, func() { r.sendRequests(MethodGet, uncachedGatewayIndex, files...) })
+}
+
+// delayFirstAttempt holds back gateway 0's calls during step, so that they arrive after their retries on new connections.
+func (r *scriptedRun) delayFirstAttempt(step func()) {
+	r.runDuring(faultLinkStall, r.gateways[:1], step, r.coordinators...)
+	r.waitForRecovery()
+}
+
+func duplicateDelete(r *scriptedRun) {
+	files := r.storeFiles(scriptedFileCount)
+	r.delayFirstAttempt(func() {
+		r.sendRequests(MethodDelete, 0, files...)
+		r.sendRequests(MethodPut, uncachedGatewayIndex, files...)
+	})
+}
+
+func duplicateNameDelete(r *scriptedRun) {
+	r.sendNameRequests(MethodPut, 0)
+	r.delayFirstAttempt(func() {
+		r.sendNameRequests(MethodDelete, 0)
+		r.sendNameRequests(MethodPut, uncachedGatewayIndex)
+	})
+}
+
+func deleteNamesWithoutCoordinators(r *scriptedRun) {
+	r.sendNameRequests(MethodPut, 0)
+	r.runDuring(faultKill, r.coordinators, func() { r.sendNameRequests(MethodDelete, 0) })
+}
+
+func listPages(r *scriptedRun) {
+	r.sendNameRequests(MethodPut, 0)
+	r.workload.listKeys(r.random, 0, scriptedFileCount)
+}
+
+func listWithPausedLeaders(r *scriptedRun) {
+	listPages(r)
+	for shard := range uint32(shardCount) {
+		r.runDuring(faultPause, []string{r.findLeader(wire.GetShardGroup(shard))}, func() { r.workload.listKeys(r.random, 0, scriptedFileCount) })
+		r.waitForRecovery()
+	}
+}
+
+func readNamesAtCutOffGateway(r *scriptedRun) {
+	r.sendNameRequests(MethodPut, 0)
+	// The first reads acquire the lease under which later ones are cached.
+	for range 20 {
+		syncutil.Sleep(r.ctx, 100*time.Millisecond)
+		r.sendNameRequests(MethodHead, 0)
+	}
+	r.runDuring(faultPartition, r.gateways[:1], func() {
+		r.sendNameRequests(MethodPut, uncachedGatewayIndex)
+		r.sendNameRequests(MethodHead, 0)
+	})
+}
+
+func completeAbortedUpload(r *scriptedRun) {
+	r.workload.createBucket(r.ctx)
+	r.workload.uploadInParts(r.random, "aborted", true)
+}
+
+func (r *scriptedRun) deleteCachedFile(cutOffGateways []string) {
+	files := r.storeFiles(scriptedFileCount)
+	r.sendRequests(MethodGet, 0, files...)
+	r.sendRequests(MethodGet, 0, files...)
+	// Holders on the side of the cut-off gateway keep their copies.
+	var cutOffPeers []string
+	if len(cutOffGateways) > 0 {
+		cutOffPeers = r.peers
+	}
+	r.runDuring(faultPartition, slices.Concat(cutOffGateways, cutOffPeers), func() {
+		r.sendRequests(MethodDelete, uncachedGatewayIndex, files...)
+		r.sendRequests(MethodGet, 0, files...)
+	})
+}
+
+func readAfterDelete(r *scriptedRun) { r.deleteCachedFile(nil) }
+
+func readAfterDeleteAtCutOffGateway(r *scriptedRun) { r.deleteCachedFile(r.gateways[:1]) }
+
+// readFromEachHolder leaves each holder in turn as the only one that answers, so one of them is not the first choice.
+func readFromEachHolder(r *scriptedRun) {
+	files := r.storeFiles(1)
+	for _, holder := range r.listHolders(files[0]) {
+		r.runDuring(faultPause, r.listOtherPeers(holder), func() { r.sendRequests(MethodGet, uncachedGatewayIndex, files...) })
+		r.waitForRecovery()
+	}
+}
+
+func readOverStalledLinks(r *scriptedRun) {
+	files := r.storeFiles(1)
+	r.runDuring(faultLinkStall, r.peers, func() { r.sendRequests(MethodGet, uncachedGatewayIndex, files...) }, r.gateways[uncachedGatewayIndex])
+}
+
+func deleteHalfOfFiles(r *scriptedRun) {
+	r.sendRequests(MethodDelete, 0, r.storeFiles(scriptedFileCount)[:scriptedFileCount/2]...)
+}
+
+// stopTwoHolders makes the repair to the floor need one copy more than the limit allows.
+func stopTwoHolders(r *scriptedRun) {
+	stored := r.storeFiles(1)[0]
+	r.runDuring(faultKill, r.listHolders(stored)[:2], func() { r.waitForExtraCopy(stored, r.Target+r.Spare, readinessTimeout) })
+}
+
+// storeSettledFile returns once no new copy of the file can be attributed to its upload.
+func (r *scriptedRun) storeSettledFile() *file {
+	stored := r.storeFiles(1)[0]
+	syncutil.Sleep(r.ctx, r.getRecoveryDelay()+repairLatency)
+	return stored
+}
+
+func stopHoldersAboveFloor(r *scriptedRun) {
+	stored := r.storeSettledFile()
+	r.runDuring(faultKill, r.listHolders(stored)[r.Floor:], func() { r.waitForExtraCopy(stored, r.Target, readinessTimeout) })
+}
+
+func stopGateway(r *scriptedRun) {
+	stored := r.storeSettledFile()
+	r.runDuring(faultKill, r.gateways[:1], func() { r.waitForExtraCopy(stored, r.Target, readinessTimeout) })
+}
+
+func emptyHolderDisk(r *scriptedRun) {
+	r.runDuring(faultEmptyDisk, r.listHolders(r.storeSettledFile())[:1], func() {})
+}
+
+func readForgottenFiles(r *scriptedRun) {
+	var files []*file
+	r.checkError(r.rollBackCatalog(r.ctx, scenario{faultRestore, targetAllCoordinators}, r.coordinators, nil,
+		func() error { files = r.storeFiles(scriptedFileCount); return nil },
+		func() error {
+			r.waitForRecovery()
+			r.sendRequests(MethodGet, uncachedGatewayIndex, files...)
+			return nil
+		}))
+}
+
+func restoreGatewayDisk(r *scriptedRun) {
+	r.checkError(r.restoreGatewayDisk(r.ctx, r.random, r.gateways[0], slices.Concat(r.coordinators, r.gateways[1:])))
+}
+
+// returnExpiredHolder restarts a replaced holder while another peer is down, so that only rejoin-limit counts its copy.
+func returnExpiredHolder(r *scriptedRun) {
+	stored := r.storeFiles(1)[0]
+	var holders []string
+	r.runDuring(faultKill, r.listHolders(stored)[:1], func() { holders = r.requireCopies(stored, r.Target+1) })
+	r.runDuring(faultKill, r.listOtherPeers(holders...)[:1], func() { syncutil.Sleep(r.ctx, r.getRecoveryDelay()+reconciliationTime) })
+}
