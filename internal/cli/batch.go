@@ -37,7 +37,7 @@ func addOverwriteFlag(flags *pflag.FlagSet, options *transfer.Options) {
 }
 
 func addResendFlag(flags *pflag.FlagSet, options *transfer.Options) {
-	flags.BoolVar(&options.Resend, "resend", false, "also send the files whose names already have their content, to replace lost copies")
+	flags.BoolVar(&options.Resend, "resend", false, "also send unchanged files, and check their copies against them")
 }
 
 // addIgnoredRecursiveFlag accepts the flag that cp, mv and rm need for a prefix.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func newPutCommand() *cobra.Command {
 		Long: `Store a file, a directory, or standard input for '-'. A missing bucket is created.
 
 A file without a destination has only its SHA-256, which is printed. A directory without one goes to
-archive/NAME/. Running the command again skips the files that are already stored.`,
+archive/NAME/. Running the command again skips the files whose holders prove that they have them.`,
 		Example: `  holdfast put photo.jpg
   holdfast put photo.jpg family/1998/
   holdfast put scans family/letters`,
@@ -67,20 +68,46 @@ func putPath(ctx context.Context, run *batchRun) error {
 		if isPrefix(destination) {
 			destination.Key += filepath.Base(path)
 		}
-		if input = file; info.Mode().IsRegular() && (info.Size() > 0 || isAtEnd(file)) {
-			return putFile(ctx, run, file, info.Size(), destination)
-		}
+		input = file
 	} else if destination.Bucket != "" && isPrefix(destination) {
 		return cliutil.UsageErrorf("the destination is %v; standard input needs a whole key", destination)
 	}
+	source := findRegularFile(input)
+	if source != nil && path != standardStreamPath {
+		return putFile(ctx, run, source, source.Info.ModTime(), destination)
+	}
 	// A retry rereads the content, which a pipe does not allow.
 	return withSpoolFile(func(spool *os.File) error {
-		size, err := io.Copy(spool, input)
+		_, err := io.Copy(spool, input)
+		if err == nil && source != nil {
+			err = source.CheckUnmodified()
+		}
 		if err != nil {
 			return err
 		}
-		return putFile(ctx, run, spool, size, destination)
+		spooled, err := client.NewLocalFile(spool)
+		if err != nil {
+			return err
+		}
+		return putFile(ctx, run, spooled, time.Time{}, destination)
 	})
+}
+
+// findRegularFile returns nil if input is a stream, or has content but reports size 0, as the files in /proc do.
+func findRegularFile(input io.Reader) *client.LocalFile {
+	file, hasStat := input.(client.StatReaderAt)
+	if !hasStat {
+		return nil
+	}
+	local, err := client.NewLocalFile(file)
+	if err != nil || !local.Info.Mode().IsRegular() {
+		return nil
+	}
+	// The read fails if an empty file has grown since, and so does the upload.
+	if count, _ := local.ReadAt(make([]byte, 1), local.Info.Size()); count > 0 {
+		return nil
+	}
+	return local
 }
 
 // areSiblings reports whether two arguments look like the expansion of a wildcard: two files or two directories in
@@ -92,15 +119,10 @@ func areSiblings(first, second string) bool {
 		filepath.Dir(filepath.Clean(first)) == filepath.Dir(filepath.Clean(second))
 }
 
-// isAtEnd tells an empty file from one that only reports size 0, as those in /proc do.
-func isAtEnd(file *os.File) bool {
-	_, err := file.ReadAt(make([]byte, 1), 0)
-	return errors.Is(err, io.EOF)
-}
-
-func putFile(ctx context.Context, run *batchRun, file *os.File, size int64, destination client.Name) error {
+func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime time.Time, destination client.Name) error {
 	if destination.Bucket == "" {
 		var result client.PutResult
+		size := file.Info.Size()
 		if _, err := run.batch.RunOne(ctx, transfer.Task{Size: size, Run: func(ctx context.Context, onProgress func(int64)) (_ bool, err error) {
 			result, err = run.archive.PutWithProgress(ctx, file, size, onProgress)
 			return false, err
@@ -112,7 +134,7 @@ func putFile(ctx context.Context, run *batchRun, file *os.File, size int64, dest
 	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
 		return err
 	}
-	object, isUnchanged, err := run.batch.UploadFile(ctx, file, size, destination)
+	object, isUnchanged, err := run.batch.UploadFile(ctx, file, modTime, destination)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"mime"
 	"path"
 	"strings"
 
@@ -104,7 +103,7 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 	if err := run.ensureBucket(ctx, name.Bucket); err != nil {
 		return err
 	}
-	object, err := run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: mime.TypeByExtension(path.Ext(name.Key)), Overwrite: run.options.Overwrite})
+	object, err := run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: transfer.LookUpContentType(name.Key), Overwrite: run.options.Overwrite})
 	if err != nil {
 		return transfer.ExplainConflict(err)
 	}

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +14,7 @@ import (
 
 func newStatCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
-		Use: "stat {SHA256 | BUCKET/KEY}", Short: "Show a file's size, hash and copies", Args: cobra.ExactArgs(1),
+		Use: "stat {SHA256 | BUCKET/KEY}", Short: "Show a file's size and hash, and check its copies", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) (err error) {
 		var object client.Object
 		if isHash(arguments[0]) {
@@ -23,21 +25,36 @@ func newStatCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		copies, err := archive.ListCopies(ctx, object.SHA256)
+		copies, err := archive.CheckCopies(ctx, object.SHA256)
 		if err != nil {
 			return err
 		}
-		text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n%s", object.Size, cliutil.FormatBytes(object.Size), object.SHA256, formatCopies(copies))
-		if object.Key == "" {
-			return cliutil.PrintResult(command, struct {
-				client.File
-				client.CopyList
-			}{object.File, copies}, text)
-		}
-		return cliutil.PrintResult(command, struct {
-			client.Object
-			client.CopyList
-		}{object, copies}, fmt.Sprintf("Name:    %s\nType:    %s\nMtime:   %s\nStored:  %s\n%s", cliutil.EscapeText(object.String()),
-			cliutil.EscapeText(object.ContentType), formatLocalTime(object.GetModTime()), formatLocalTime(object.StoredAt), text))
+		return errors.Join(printDescription(command, object, copies), checkReachable(copies))
 	}, completeName)
+}
+
+func printDescription(command *cobra.Command, object client.Object, copies client.CopyList) error {
+	text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n%s", object.Size, cliutil.FormatBytes(object.Size), object.SHA256, formatCopies(copies))
+	if object.Key == "" {
+		return cliutil.PrintResult(command, struct {
+			client.File
+			client.CopyList
+		}{object.File, copies}, text)
+	}
+	return cliutil.PrintResult(command, struct {
+		client.Object
+		client.CopyList
+	}{object, copies}, fmt.Sprintf("Name:    %s\nType:    %s\nMtime:   %s\nStored:  %s\n%s", cliutil.EscapeText(object.String()),
+		cliutil.EscapeText(object.ContentType), formatLocalTime(object.GetModTime()), formatLocalTime(object.StoredAt), text))
+}
+
+// checkReachable fails unless a holder has passed the check of its copy.
+func checkReachable(list client.CopyList) error {
+	switch {
+	case slices.ContainsFunc(list.Copies, func(entry client.Copy) bool { return entry.State == "online" || entry.State == "rejoining" }):
+		return nil
+	case len(list.Copies) == 0:
+		return cliutil.WithExitCode(cliutil.ExitUnavailable, errors.New("the file is lost: no holder has a copy; store it again with 'holdfast put'"))
+	}
+	return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("the file is unreachable: none of its %d holders answers", len(list.Copies)))
 }

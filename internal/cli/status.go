@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ func formatStatus(status client.Status) string {
 func formatCopies(list client.CopyList) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "File ID: %s\n%-20s %-10s %s\n", list.FileID, "PEER", "STATE", "CHURN GROUP")
-	for _, entry := range list.Copies {
+	for _, entry := range slices.Concat(list.Copies, list.LostCopies) {
 		// Volunteers choose these names, so quoting keeps control characters out of the operator's terminal.
 		fmt.Fprintf(&text, "%-20q %-10s %q\n", entry.Peer, entry.State, entry.ChurnGroup)
 	}

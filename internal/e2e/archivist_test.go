@@ -283,15 +283,14 @@ func TestPutWithResendRestoresLostCopies(t *testing.T) {
 	files := map[string]string{"note": "text"}
 	source, peers := c.writeTree(files), c.listNodes(localcluster.RolePeer)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", source, "family")
-	c.forNodes(c.WipeNode, peers...)
-	c.forNodes(c.StartNode, peers...)
-	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 1, 0, 0}, "put", source, "family")
-	c.waitUntil(func() error {
-		return c.newClientCommand("put", "--resend", filepath.Join(source, "note"), "family/").Run()
-	})
-	output := t.TempDir()
-	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "get", "family", output)
-	c.expectTree(output, files)
+	for _, arguments := range [][]string{{"put", source, "family"}, {"put", "--resend", filepath.Join(source, "note"), "family/"}} {
+		c.forNodes(c.WipeNode, peers...)
+		c.forNodes(c.StartNode, peers...)
+		c.waitUntil(func() error { return c.newClientCommand(arguments...).Run() })
+		output := t.TempDir()
+		c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "get", "family", output)
+		c.expectTree(output, files)
+	}
 	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", "--resend", source, "family")
 	c.runClient(cliutil.ExitConflict, "put", "--resend", filepath.Join(c.writeTree(map[string]string{"note": "other"}), "note"), "family/")
 }

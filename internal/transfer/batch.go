@@ -4,6 +4,7 @@
 //   - A file appears under its final name only after its hash is verified and its bytes are synced.
 //   - No key writes outside the output directory or through a symbolic link in it.
 //   - Different content is replaced only under Options.Overwrite, and never by another key of the same batch.
+//   - An upload counts as stored or unchanged only on the gateway's acknowledgement.
 //   - The failure of one file does not stop the others, and running a batch again does only what is left.
 package transfer
 
@@ -39,9 +40,9 @@ const (
 type Options struct {
 	// Parallelism is the number of small files in flight.
 	Parallelism int
-	// Overwrite allows replacing different content.
+	// Overwrite allows replacing different content, and an uploaded object's content type and modification time.
 	Overwrite bool
-	// Resend uploads a file also when its name already has the content, which replaces lost copies.
+	// Resend sends a file also when its name has the content, so that the holders' proofs are checked against it.
 	Resend bool
 	// Log receives progress and problems: bars if it is a terminal, and otherwise lines.
 	Log io.Writer

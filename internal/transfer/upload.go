@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"mime"
-	"net/http"
 	"os"
-	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 )
@@ -19,12 +17,12 @@ import (
 // PlanUpload returns a task for each regular file and each empty directory under directory. A key is prefix.Key and
 // the relative path with slashes; that of an empty directory ends with one. Symbolic links are reported, not followed.
 func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
-	storedHashes := map[string]string{}
+	storedObjects := map[string]client.Object{}
 	for object, err := range b.archive.ListObjects(ctx, prefix) {
 		if err != nil {
 			return nil, err
 		}
-		storedHashes[object.Key] = object.SHA256
+		storedObjects[object.Key] = object
 	}
 	var walk func(directory, keyPrefix string)
 	walk = func(directory, keyPrefix string) {
@@ -32,7 +30,7 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 		if err != nil {
 			b.recordFailure(directory, err)
 		} else if len(entries) == 0 && keyPrefix != "" {
-			tasks = append(tasks, b.makeMarkerTask(directory, client.Name{Bucket: prefix.Bucket, Key: keyPrefix}, storedHashes[keyPrefix]))
+			tasks = append(tasks, b.makeMarkerTask(directory, client.Name{Bucket: prefix.Bucket, Key: keyPrefix}, storedObjects[keyPrefix]))
 		}
 		for _, entry := range entries {
 			localPath, name := filepath.Join(directory, entry.Name()), client.Name{Bucket: prefix.Bucket, Key: keyPrefix + entry.Name()}
@@ -50,7 +48,7 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 			case isPartialName(entry.Name()):
 				b.recordIgnored(localPath, "partial", "it is an unfinished download")
 			default:
-				tasks = append(tasks, b.makeFileTask(localPath, info.Size(), name, storedHashes[name.Key]))
+				tasks = append(tasks, b.makeFileTask(localPath, info.Size(), name, storedObjects[name.Key]))
 			}
 		}
 	}
@@ -58,84 +56,80 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 	return tasks, ctx.Err()
 }
 
-func (b *Batch) makeMarkerTask(directory string, name client.Name, storedHash string) Task {
-	return Task{Path: directory, Run: func(ctx context.Context, _ func(int64)) (isUnchanged bool, err error) {
-		if isUnchanged = storedHash != "" && !b.options.Resend; !isUnchanged {
-			_, err = b.archive.PutObject(ctx, name, strings.NewReader(""), 0, client.PutOptions{ContentType: "application/x-directory"})
-		}
+func (b *Batch) makeMarkerTask(directory string, name client.Name, stored client.Object) Task {
+	return Task{Path: directory, Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+		_, isUnchanged, err := b.uploadContent(ctx, name, stored, strings.NewReader(""), 0, client.PutOptions{ContentType: "application/x-directory"})
 		return isUnchanged, err
 	}}
 }
 
-func (b *Batch) makeFileTask(localPath string, size int64, name client.Name, storedHash string) Task {
+func (b *Batch) makeFileTask(localPath string, size int64, name client.Name, stored client.Object) Task {
 	return Task{localPath, size, func(ctx context.Context, onProgress func(int64)) (bool, error) {
 		file, err := os.Open(localPath)
 		if err != nil {
 			return false, err
 		}
 		defer file.Close()
-		_, isUnchanged, err := b.uploadFile(ctx, file, name, storedHash, onProgress)
+		local, err := client.NewLocalFile(file)
+		if err != nil {
+			return false, err
+		}
+		_, isUnchanged, err := b.uploadFile(ctx, local, local.Info.ModTime(), name, stored, onProgress)
 		return isUnchanged, err
 	}}
 }
 
-// UploadFile stores one regular file under a name, unless the name already has its content.
-func (b *Batch) UploadFile(ctx context.Context, file *os.File, size int64, name client.Name) (object client.Object, isUnchanged bool, err error) {
+// UploadFile stores one regular file under a name. modTime is zero if the content has none.
+func (b *Batch) UploadFile(ctx context.Context, file *client.LocalFile, modTime time.Time, name client.Name) (object client.Object, isUnchanged bool, err error) {
 	stored, err := b.archive.StatObject(ctx, name)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return object, false, err
 	}
-	isUnchanged, err = b.RunOne(ctx, Task{file.Name(), size, func(ctx context.Context, onProgress func(int64)) (isUnchanged bool, err error) {
-		object, isUnchanged, err = b.uploadFile(ctx, file, name, stored.SHA256, onProgress)
+	isUnchanged, err = b.RunOne(ctx, Task{file.Info.Name(), file.Info.Size(), func(ctx context.Context, onProgress func(int64)) (isUnchanged bool, err error) {
+		object, isUnchanged, err = b.uploadFile(ctx, file, modTime, name, stored, onProgress)
 		return isUnchanged, err
 	}})
-	if isUnchanged {
-		object = stored
+	return object, isUnchanged, err
+}
+
+func (b *Batch) uploadFile(ctx context.Context, file *client.LocalFile, modTime time.Time, name client.Name, stored client.Object, onProgress func(int64),
+) (client.Object, bool, error) {
+	options := client.PutOptions{ContentType: detectContentType(name.Key, file), ModTime: modTime, OnProgress: onProgress}
+	object, isUnchanged, err := b.uploadContent(ctx, name, stored, file, file.Info.Size(), options)
+	if err == nil && errors.Is(file.CheckUnmodified(), client.ErrModified) {
+		err = fmt.Errorf("%s was modified after it was read; %v has the complete earlier version", file.Info.Name(), name)
 	}
 	return object, isUnchanged, err
 }
 
-// uploadFile takes the hash that the name has now, which is empty if it is absent.
-func (b *Batch) uploadFile(ctx context.Context, file *os.File, name client.Name, storedHash string, onProgress func(int64),
+// uploadContent takes the object that the name has now, which is zero if it is absent. Content is unchanged only if
+// the name has it and its holders prove that they do.
+func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored client.Object, content io.ReaderAt, size int64, options client.PutOptions,
 ) (object client.Object, isUnchanged bool, err error) {
-	info, err := file.Stat()
-	if err != nil {
+	if options.SHA256, err = b.archive.ComputeUploadHash(ctx, content, size); err != nil {
 		return object, false, err
 	}
-	hash, err := b.archive.ComputeUploadHash(ctx, file, info.Size())
-	if err == nil {
-		err = checkUnmodified(file, info)
+	if options.SHA256 != stored.SHA256 {
+		if stored.SHA256 != "" && !b.options.Overwrite {
+			return object, false, ExplainConflict(newConflictError("%v exists with different content", name))
+		}
+		options.Overwrite = b.options.Overwrite
+		object, err = b.archive.PutObject(ctx, name, content, size, options)
+		return object, false, ExplainConflict(err)
 	}
-	switch {
-	case err != nil || (hash == storedHash && !b.options.Resend):
-		return object, err == nil, err
-	case storedHash != "" && hash != storedHash && !b.options.Overwrite:
-		return object, false, ExplainConflict(newConflictError("%v exists with different content", name))
+	if object = stored; !b.options.Resend {
+		isUnchanged, err = b.archive.Confirm(ctx, stored.SHA256)
 	}
-	object, err = b.archive.PutObject(ctx, name, file, info.Size(), client.PutOptions{
-		ContentType: detectContentType(name.Key, file), ModTime: info.ModTime(), Overwrite: b.options.Overwrite, SHA256: hash, OnProgress: onProgress,
-	})
-	if modification := checkUnmodified(file, info); modification != nil {
-		err = modification
+	if err == nil && !isUnchanged {
+		// Without Overwrite, the object keeps its metadata.
+		options.AlwaysSend = true
+		object, err = b.archive.PutObject(ctx, name, content, size, options)
 	}
-	return object, false, ExplainConflict(err)
-}
-
-func checkUnmodified(file *os.File, before fs.FileInfo) error {
-	after, err := file.Stat()
-	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-		err = fmt.Errorf("%s was modified while it was read", file.Name())
+	hasAttributes := object.ContentType == options.ContentType && (options.ModTime.IsZero() || object.ModTime.Equal(options.ModTime))
+	if err != nil || hasAttributes || !b.options.Overwrite {
+		return object, isUnchanged, err
 	}
-	return err
-}
-
-// detectContentType uses the key's extension if the system knows it, and otherwise the first bytes.
-func detectContentType(key string, content io.ReaderAt) string {
-	if contentType := mime.TypeByExtension(path.Ext(key)); contentType != "" {
-		return contentType
-	}
-	var head [512]byte
-	// The upload reports a read error.
-	count, _ := content.ReadAt(head[:], 0)
-	return http.DetectContentType(head[:count])
+	object.ContentType, object.ModTime = options.ContentType, options.ModTime
+	object, err = b.archive.UpdateObject(ctx, object)
+	return object, false, err
 }

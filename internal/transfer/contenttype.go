@@ -1,0 +1,59 @@
+package transfer
+
+import (
+	"io"
+	"net/http"
+	"path"
+	"strings"
+)
+
+// contentTypes replaces package mime, whose answers come from the host's tables and so differ between computers.
+var contentTypes = map[string]string{
+	".3g2": "video/3gpp2", ".3gp": "video/3gpp", ".asf": "video/x-ms-asf", ".avi": "video/x-msvideo", ".dv": "video/dv",
+	".flv": "video/x-flv", ".m2t": "video/mp2t", ".m2ts": "video/mp2t", ".m2v": "video/mpeg", ".m4v": "video/mp4",
+	".mkv": "video/x-matroska", ".mov": "video/quicktime", ".mp4": "video/mp4", ".mpeg": "video/mpeg", ".mpg": "video/mpeg",
+	".mts": "video/mp2t", ".mxf": "application/mxf", ".ogv": "video/ogg", ".qt": "video/quicktime", ".ts": "video/mp2t",
+	".vob": "video/mpeg", ".webm": "video/webm", ".wmv": "video/x-ms-wmv",
+	".m3u8": "application/vnd.apple.mpegurl", ".m4s": "video/iso.segment", ".mpd": "application/dash+xml",
+	".srt": "application/x-subrip", ".vtt": "text/vtt; charset=utf-8",
+
+	".aac": "audio/aac", ".aif": "audio/aiff", ".aiff": "audio/aiff", ".amr": "audio/amr", ".flac": "audio/flac",
+	".m4a": "audio/mp4", ".mid": "audio/midi", ".midi": "audio/midi", ".mka": "audio/x-matroska", ".mp3": "audio/mpeg",
+	".oga": "audio/ogg", ".ogg": "audio/ogg", ".opus": "audio/ogg", ".wav": "audio/wav", ".wma": "audio/x-ms-wma",
+
+	".avif": "image/avif", ".bmp": "image/bmp", ".dng": "image/x-adobe-dng", ".gif": "image/gif", ".heic": "image/heic",
+	".heif": "image/heif", ".ico": "image/vnd.microsoft.icon", ".jp2": "image/jp2", ".jpeg": "image/jpeg", ".jpg": "image/jpeg",
+	".jxl": "image/jxl", ".png": "image/png", ".psd": "image/vnd.adobe.photoshop", ".svg": "image/svg+xml",
+	".tif": "image/tiff", ".tiff": "image/tiff", ".webp": "image/webp",
+
+	".css": "text/css; charset=utf-8", ".csv": "text/csv; charset=utf-8", ".htm": "text/html; charset=utf-8",
+	".html": "text/html; charset=utf-8", ".ics": "text/calendar; charset=utf-8", ".js": "text/javascript; charset=utf-8",
+	".md": "text/markdown; charset=utf-8", ".mjs": "text/javascript; charset=utf-8", ".tsv": "text/tab-separated-values; charset=utf-8",
+	".txt": "text/plain; charset=utf-8", ".xml": "text/xml; charset=utf-8",
+
+	".doc": "application/msword", ".eml": "message/rfc822", ".epub": "application/epub+zip", ".json": "application/json",
+	".pdf": "application/pdf", ".ppt": "application/vnd.ms-powerpoint", ".rtf": "application/rtf", ".xls": "application/vnd.ms-excel",
+	".docx": "application/vnd.openxmlformats-officedocument.wordprocessingml.document",
+	".pptx": "application/vnd.openxmlformats-officedocument.presentationml.presentation",
+	".xlsx": "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet",
+	".odp":  "application/vnd.oasis.opendocument.presentation",
+	".ods":  "application/vnd.oasis.opendocument.spreadsheet",
+	".odt":  "application/vnd.oasis.opendocument.text",
+
+	".7z": "application/x-7z-compressed", ".gz": "application/gzip", ".tar": "application/x-tar", ".wasm": "application/wasm",
+	".xz": "application/x-xz", ".zip": "application/zip", ".zst": "application/zstd",
+}
+
+// LookUpContentType returns the content type for a key's extension, in any case, or "" if that is unknown.
+func LookUpContentType(key string) string { return contentTypes[strings.ToLower(path.Ext(key))] }
+
+// detectContentType uses the key's extension if that is known, and otherwise the first bytes.
+func detectContentType(key string, content io.ReaderAt) string {
+	if contentType := LookUpContentType(key); contentType != "" {
+		return contentType
+	}
+	var head [512]byte
+	// The upload reports a read error.
+	count, _ := content.ReadAt(head[:], 0)
+	return http.DetectContentType(head[:count])
+}
