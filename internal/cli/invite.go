@@ -65,10 +65,10 @@ func (f *inviteFlags) runInvite(command *cobra.Command) error {
 func (f *inviteFlags) listGateways(command *cobra.Command, clusterFile *identity.ClusterFile) ([]string, error) {
 	session := operator.NewSession(clusterFile, f.timeout, cliutil.NewLogger(command, slog.LevelWarn))
 	defer session.Close()
-	directory, err := session.GetDirectory(command.Context())
+	directory, err := session.GetCurrentDirectory(command.Context())
 	if err != nil {
 		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable,
-			fmt.Errorf("ask coordinators %v for the gateways: %w; start a coordinator, or pass --gateway-addresses", clusterFile.CoordinatorAddresses, err))
+			fmt.Errorf("ask coordinators %v for the gateways: %w; start a quorum of them, or pass --gateway-addresses", clusterFile.CoordinatorAddresses, err))
 	}
 	if len(directory.GatewayAddresses) == 0 {
 		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable, errors.New("no gateway is registered; start one, or pass --gateway-addresses"))

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,10 @@ func newRemoveCommand() *cobra.Command {
 		if !isHash(run.arguments[0]) {
 			return removeNames(ctx, run, isRecursive)
 		}
-		if err := run.archive.Delete(ctx, run.arguments[0]); err != nil {
+		if err := run.archive.Delete(ctx, run.arguments[0]); errors.Is(err, client.ErrDeletePending) {
+			return cliutil.WithExitCode(cliutil.ExitUnavailable,
+				fmt.Errorf("%w; repeat the command once that gateway is back, or after holdfast gateways remove", err))
+		} else if err != nil {
 			return err
 		}
 		return cliutil.PrintResult(run.command, map[string]string{"sha256": strings.ToLower(run.arguments[0])}, "")

@@ -76,7 +76,7 @@ func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, del
 	}
 	request := &wire.ConfirmDeleteRequest{FileId: id[:]}
 	if deleted != nil {
-		request.Tombstone = &wire.Tombstone{Epoch: directory.Epoch, FileId: id[:], VolumeId: deleted.VolumeId, Generation: deleted.Generation}
+		request.Tombstones = []*wire.Tombstone{{Epoch: directory.Epoch, FileId: id[:], VolumeId: deleted.VolumeId, Generation: deleted.Generation}}
 	}
 	ctx, cancel = context.WithTimeout(ctx, deleteConfirmationTimeout)
 	defer cancel()
@@ -111,10 +111,8 @@ func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDelete
 	if err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%w", err)
 	}
-	if request.Tombstone != nil {
-		if err := g.storeTombstones(request.Tombstone); err != nil {
-			return nil, err
-		}
+	if err := g.storeTombstones(request.Tombstones); err != nil {
+		return nil, err
 	}
 	shard, err := g.getFileShard(ctx, id)
 	if err != nil {
@@ -125,5 +123,5 @@ func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDelete
 			return nil, link.Errorf(link.CodeUnavailable, "no lease of shard %d: %w", shard.index, ctx.Err())
 		}
 	}
-	return &wire.Empty{}, nil
+	return &wire.Empty{}, g.tombstones.syncFile()
 }

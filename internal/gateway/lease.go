@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -19,8 +18,6 @@ const (
 	watchTimeout          = 2500 * time.Millisecond
 	immediateWatchTimeout = time.Second
 	watchRetryInterval    = 100 * time.Millisecond
-	// maxTombstones bounds each of a shard's two generations of tombstones.
-	maxTombstones = 8192
 )
 
 // shard is a gateway's state for one catalog shard.
@@ -40,21 +37,11 @@ type shard struct {
 	mutex       sync.Mutex
 	epoch       uint32
 	deleteCount uint64
-	// Tombstones of recently deleted files keep stale replicas and peers from reviving them while the leader is
-	// unreachable.
-	tombstones, olderTombstones map[crypt.FileID]tombstone
-	lookups                     map[lookupKey]*pendingLookup
-}
-
-// tombstone describes a file's latest delete.
-type tombstone struct {
-	// deleteCount includes this delete.
-	deleteCount          uint64
-	volumeID, generation uint64
+	lookups     map[lookupKey]*pendingLookup
 }
 
 func newShard(g *Gateway, index uint32) *shard {
-	s := &shard{gateway: g, index: index, tombstones: map[crypt.FileID]tombstone{}, lookups: map[lookupKey]*pendingLookup{}}
+	s := &shard{gateway: g, index: index, lookups: map[lookupKey]*pendingLookup{}}
 	s.reports, s.writes = newReportQueue(s), newWriteQueue(s)
 	return s
 }
@@ -118,12 +105,8 @@ func (s *shard) watchDeletes() {
 func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isNewHistory := answer.Epoch != s.epoch || answer.DeleteCount < s.deleteCount
-	if isNewHistory {
-		clear(s.tombstones)
-		s.olderTombstones = nil
-	}
-	shouldDropAll := answer.DropAll || isNewHistory
+	shouldDropAll := answer.DropAll || answer.Epoch != s.epoch || answer.DeleteCount < s.deleteCount
+	directoryEpoch := s.gateway.cluster.GetDirectory().GetEpoch()
 	for _, deleted := range answer.Files {
 		id, err := crypt.ParseFileID(deleted.File.GetFileId())
 		if err != nil {
@@ -131,10 +114,7 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 			continue
 		}
 		s.gateway.cache.dropFile(id)
-		if len(s.tombstones) >= maxTombstones {
-			s.olderTombstones, s.tombstones = s.tombstones, map[crypt.FileID]tombstone{}
-		}
-		s.tombstones[id] = tombstone{answer.DeleteCount, deleted.VolumeId, deleted.File.GetGeneration()}
+		s.gateway.tombstones.addRecord(tombstoneRecord{tombstoneKey{directoryEpoch, id, deleted.VolumeId}, deleted.File.GetGeneration()})
 	}
 	if shouldDropAll {
 		s.cacheVersion.Add(1)
@@ -142,45 +122,10 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 	s.epoch, s.deleteCount = answer.Epoch, answer.DeleteCount
 }
 
-func (s *shard) getDeleteCount() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.deleteCount
-}
-
-// getTombstone returns the zero value for a file without one. The caller holds s.mutex.
-func (s *shard) getTombstone(id crypt.FileID) tombstone {
-	return cmp.Or(s.tombstones[id], s.olderTombstones[id])
-}
-
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
 func (s *shard) isDeleted(file *location) bool {
 	key := tombstoneKey{s.gateway.cluster.GetDirectory().GetEpoch(), file.id, file.volumeID}
-	if s.gateway.tombstones.coversGeneration(key, file.generation) {
-		return true
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	latest := s.getTombstone(file.id)
-	if file.volumeID == latest.volumeID {
-		return latest.deleteCount > 0 && file.generation <= latest.generation
-	}
-	// Content changes its volume only after its copies were removed, so only a stale replica can name an earlier one.
-	return file.isFromCatalog && file.deleteCount < latest.deleteCount
-}
-
-// clearTombstone records that a file existed after the shard's first deleteCount deletes.
-func (s *shard) clearTombstone(id crypt.FileID, deleteCount uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.clearTombstoneLocked(id, deleteCount)
-}
-
-func (s *shard) clearTombstoneLocked(id crypt.FileID, deleteCount uint64) {
-	if s.getTombstone(id).deleteCount <= deleteCount {
-		delete(s.tombstones, id)
-		delete(s.olderTombstones, id)
-	}
+	return s.gateway.tombstones.coversGeneration(key, file.generation)
 }
 
 // getCachedLocation returns a location that no applied delete has invalidated, or nil.
@@ -217,7 +162,6 @@ func (s *shard) recordIfCurrent(file *location, now time.Time) bool {
 	if !s.reflectsDeletes(file) {
 		return false
 	}
-	s.clearTombstoneLocked(file.id, file.deleteCount)
 	s.gateway.cache.putLocation(file)
 	return true
 }

@@ -165,7 +165,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	}
 	file, err := query.run(key.mode)
 	if err == nil {
-		s.recordLocation(file)
+		s.cacheLocation(file)
 		return resolution{file: file, isConfirmed: true}, nil
 	}
 	if errors.Is(err, ErrNotFound) {
@@ -200,12 +200,6 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	}
 	s.cacheLocation(file)
 	return resolution{file: file}, nil
-}
-
-// recordLocation keeps a current answer of the catalog.
-func (s *shard) recordLocation(file *location) {
-	s.clearTombstone(file.id, file.deleteCount)
-	s.cacheLocation(file)
 }
 
 // catalogQuery is one lookup's requests to a shard's leader and replicas.

@@ -65,6 +65,7 @@ type mockPeer struct {
 	ignoresAppends                    atomic.Bool
 	uplink, readDelay, claimedSize    atomic.Int64
 	readCount, readBytes, appendCount atomic.Int64
+	locateCount                       atomic.Int64
 	claimedGeneration                 atomic.Uint64
 	lastDeadlineMs                    atomic.Int32
 
@@ -82,6 +83,7 @@ func newMockPeer(id uint64) *mockPeer {
 	wire.Append.HandleWithPayload(p.mux, p.handleAppend)
 	wire.AppendFiles.HandleWithPayload(p.mux, p.handleAppendFiles)
 	wire.Locate.Handle(p.mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
+		p.locateCount.Add(1)
 		response := &wire.LocateResponse{}
 		for _, id := range request.FileIds {
 			if size := max(int64(len(p.getCopy(crypt.FileID(id)))), p.claimedSize.Load()); size > 0 {

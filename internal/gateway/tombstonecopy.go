@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -58,26 +57,23 @@ func (g *Gateway) copyTombstonesFrom(address string) error {
 		if err != nil || len(page.Tombstones) == 0 {
 			return err
 		}
-		if err := g.storeTombstones(page.Tombstones...); err != nil {
+		if err := g.storeTombstones(page.Tombstones); err != nil {
 			return err
 		}
 		request = &wire.ListTombstonesRequest{StartIndex: page.NextIndex}
 	}
 }
 
-func (g *Gateway) storeTombstones(tombstones ...*wire.Tombstone) error {
-	records := make([]tombstoneRecord, len(tombstones))
-	for index, deleted := range tombstones {
+// storeTombstones adds tombstones to the log, and syncs all of it.
+func (g *Gateway) storeTombstones(tombstones []*wire.Tombstone) error {
+	for _, deleted := range tombstones {
 		id, err := crypt.ParseFileID(deleted.FileId)
 		if err != nil {
 			return link.Errorf(link.CodeInvalid, "%w", err)
 		}
-		records[index] = tombstoneRecord{tombstoneKey{deleted.Epoch, id, deleted.VolumeId}, deleted.Generation}
+		g.tombstones.addRecord(tombstoneRecord{tombstoneKey{deleted.Epoch, id, deleted.VolumeId}, deleted.Generation})
 	}
-	if err := g.tombstones.addRecords(records); err != nil {
-		return fmt.Errorf("store %d tombstones: %w", len(records), err)
-	}
-	return nil
+	return g.tombstones.syncFile()
 }
 
 func (g *Gateway) listTombstones(_ context.Context, request *wire.ListTombstonesRequest) (*wire.ListTombstonesResponse, error) {

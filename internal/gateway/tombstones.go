@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -36,15 +37,18 @@ type tombstoneRecord struct {
 	Generation uint64
 }
 
-// tombstoneLog keeps the deletes by hash that this gateway has confirmed, so that an offline holder's copy stays
-// unreadable after a restart. A deleted generation is never live again, so an old log is incomplete but never wrong.
+// tombstoneLog keeps the latest deletes, so that stale replicas and peers cannot revive their files while the leader is
+// unreachable. A deleted generation is never live again, so an old log is incomplete but never wrong.
 type tombstoneLog struct {
 	path          string
 	retainedCount int
 
-	// writeMutex serializes changes, and guards isFileCurrent, which means that the file has exactly the records.
-	writeMutex    sync.Mutex
-	isFileCurrent bool
+	// fileMutex serializes writes to the file, and guards the next two fields.
+	fileMutex sync.Mutex
+	// fileRecordCount is zero if the file is absent or damaged.
+	fileRecordCount int
+	// unsyncedIndex is the index of the first record that the file lacks.
+	unsyncedIndex uint64
 
 	mutex   sync.RWMutex
 	records []tombstoneRecord
@@ -66,8 +70,12 @@ func (l *tombstoneLog) loadFile() error {
 		return err
 	}
 	records, err := decodeTombstones(data)
-	addedCount := len(l.insertRecords(records))
-	l.isFileCurrent = err == nil && addedCount == len(records)
+	for _, record := range records {
+		l.addRecord(record)
+	}
+	if err == nil {
+		l.fileRecordCount, l.unsyncedIndex = len(records), l.firstIndex+uint64(len(l.records))
+	}
 	return err
 }
 
@@ -96,18 +104,26 @@ func appendTombstones(data []byte, records ...tombstoneRecord) []byte {
 	return data
 }
 
-// addRecords returns nil once the records are synced. They take effect even if it fails.
-func (l *tombstoneLog) addRecords(records []tombstoneRecord) (err error) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	added := l.insertRecords(records)
-	if l.evictRecords() || !l.isFileCurrent {
-		err = fsutil.WriteFileAtomic(l.path, appendTombstones([]byte(tombstoneHeader), l.records...), 0o600)
-	} else if len(added) > 0 {
-		err = appendAndSync(l.path, appendTombstones(nil, added...))
+// syncFile makes every record so far durable.
+func (l *tombstoneLog) syncFile() (err error) {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
+	if len(records) == 0 {
+		return nil
 	}
-	l.isFileCurrent = err == nil
-	return err
+	if l.fileRecordCount > 0 && l.fileRecordCount+len(records) < 3*l.retainedCount {
+		err = appendAndSync(l.path, appendTombstones(nil, records...))
+	} else {
+		records, nextIndex = l.listRecords(0, math.MaxInt)
+		l.fileRecordCount, err = 0, fsutil.WriteFileAtomic(l.path, appendTombstones([]byte(tombstoneHeader), records...), 0o600)
+	}
+	if err != nil {
+		l.fileRecordCount = 0
+		return fmt.Errorf("store %d tombstones: %w", len(records), err)
+	}
+	l.fileRecordCount, l.unsyncedIndex = l.fileRecordCount+len(records), nextIndex
+	return nil
 }
 
 func appendAndSync(path string, data []byte) error {
@@ -119,33 +135,21 @@ func appendAndSync(path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// insertRecords returns the records that no earlier one covers.
-func (l *tombstoneLog) insertRecords(records []tombstoneRecord) (added []tombstoneRecord) {
+// addRecord takes effect at once, and does no I/O.
+func (l *tombstoneLog) addRecord(record tombstoneRecord) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	previousCount := len(l.records)
-	for _, record := range records {
-		if record.Generation > l.generations[record.Key] {
-			l.records, l.generations[record.Key] = append(l.records, record), record.Generation
+	if record.Generation <= l.generations[record.Key] {
+		return
+	}
+	l.records, l.generations[record.Key] = append(l.records, record), record.Generation
+	if len(l.records) == 2*l.retainedCount {
+		l.records, l.firstIndex = slices.Clone(l.records[l.retainedCount:]), l.firstIndex+uint64(l.retainedCount)
+		clear(l.generations)
+		for _, retained := range l.records {
+			l.generations[retained.Key] = retained.Generation
 		}
 	}
-	return l.records[previousCount:]
-}
-
-// evictRecords drops the oldest records of a full log, and reports whether it did.
-func (l *tombstoneLog) evictRecords() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	evictedCount := len(l.records) - l.retainedCount
-	if evictedCount < l.retainedCount {
-		return false
-	}
-	l.records, l.firstIndex = slices.Clone(l.records[evictedCount:]), l.firstIndex+uint64(evictedCount)
-	clear(l.generations)
-	for _, record := range l.records {
-		l.generations[record.Key] = record.Generation
-	}
-	return true
 }
 
 func (l *tombstoneLog) coversGeneration(key tombstoneKey, generation uint64) bool {

@@ -97,8 +97,8 @@ func (x *Tombstone) GetGeneration() uint64 {
 type ConfirmDeleteRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	FileId []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	// Absent if the catalog has no record of the file.
-	Tombstone     *Tombstone `protobuf:"bytes,2,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// Empty if the catalog has no record of the file.
+	Tombstones    []*Tombstone `protobuf:"bytes,2,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,9 +140,9 @@ func (x *ConfirmDeleteRequest) GetFileId() []byte {
 	return nil
 }
 
-func (x *ConfirmDeleteRequest) GetTombstone() *Tombstone {
+func (x *ConfirmDeleteRequest) GetTombstones() []*Tombstone {
 	if x != nil {
-		return x.Tombstone
+		return x.Tombstones
 	}
 	return nil
 }
@@ -256,10 +256,12 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"g\n" +
+	"generation\"i\n" +
 	"\x14ConfirmDeleteRequest\x12\x17\n" +
-	"\afile_id\x18\x01 \x01(\fR\x06fileId\x126\n" +
-	"\ttombstone\x18\x02 \x01(\v2\x18.holdfast.wire.TombstoneR\ttombstone\"8\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x128\n" +
+	"\n" +
+	"tombstones\x18\x02 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
+	"tombstones\"8\n" +
 	"\x15ListTombstonesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\"q\n" +
@@ -290,7 +292,7 @@ var file_wire_confirm_proto_goTypes = []any{
 	(*ListTombstonesResponse)(nil), // 3: holdfast.wire.ListTombstonesResponse
 }
 var file_wire_confirm_proto_depIdxs = []int32{
-	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstone:type_name -> holdfast.wire.Tombstone
+	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstones:type_name -> holdfast.wire.Tombstone
 	0, // 1: holdfast.wire.ListTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type

@@ -1,0 +1,194 @@
+//go:build unix
+
+package e2e
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// fetchStatusCode returns the status of a GET, or 0 without a response. token may be empty.
+func (c *testCluster) fetchStatusCode(url, token string) int {
+	request := mustSucceed(http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil))(c.t)
+	if request.Close = true; token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0
+	}
+	c.require(response.Body.Close())
+	return response.StatusCode
+}
+
+// waitForStatusCode fails at once on a response that is neither expected nor 503.
+func (c *testCluster) waitForStatusCode(url, token string, expected int) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		status := c.fetchStatusCode(url, token)
+		if status == expected {
+			return nil
+		}
+		err := fmt.Errorf("%s returned status %d; expected %d", url, status, expected)
+		if !slices.Contains([]int{0, http.StatusServiceUnavailable}, status) {
+			c.t.Fatal(err)
+		}
+		return err
+	})
+}
+
+func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
+	c := startS3Cluster(t, func(options *localcluster.Options) { options.GatewayCount = 2 })
+	file, gatewayURL := c.upload(makeContent(1000)), c.Manifest().Gateways[0]
+	fileURL := gatewayURL + "/v1/files/" + file.hash
+	var revoked, current struct {
+		Token     string `json:"token"`
+		AccessKey string `json:"access_key"`
+	}
+	c.runOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "revoked")
+	c.waitForStatusCode(fileURL, revoked.Token, http.StatusOK)
+	c.putObject("key", "text/plain", file.content)
+	signer := mustSucceed(client.New(client.Options{Gateways: []string{gatewayURL}, Token: revoked.Token}))(t)
+	defer signer.Close()
+	revokedLink := mustSucceed(signer.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "key"}, client.LinkOptions{}))(t)
+
+	dataDirectory, oldDisk := c.getDataDirectory("gateway-0"), t.TempDir()
+	c.forNodes(c.KillNode, "gateway-0")
+	c.require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
+	c.runOperatorCommand(cliutil.ExitSuccess, &current, "credentials", "create", "current")
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.AccessKey)
+	c.waitUntil(func() error {
+		if c.fetchStatusCode(c.Manifest().Gateways[1]+"/metrics", revoked.Token) != http.StatusUnauthorized {
+			return errors.New("gateway-1 accepts the revoked token")
+		}
+		return nil
+	})
+	startFromOldDisk := func() {
+		c.require(errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(oldDisk))))
+		c.forNodes(c.StartNode, "gateway-0")
+	}
+	waitForCurrentCredentials := func() {
+		c.waitForStatusCode(fileURL, revoked.Token, http.StatusUnauthorized)
+		c.waitForStatusCode(revokedLink.URL, "", http.StatusForbidden)
+		c.waitForStatusCode(fileURL, current.Token, http.StatusOK)
+		c.waitForStatusCode(gatewayURL+"/healthz", "", http.StatusOK)
+	}
+
+	// gateway-1 kept running, and confirms.
+	c.forNodes(c.KillNode, c.listNodes(localcluster.RoleCoordinator)...)
+	startFromOldDisk()
+	waitForCurrentCredentials()
+
+	// A gateway that has restarted too confirms nothing.
+	c.forNodes(c.KillNode, "gateway-0", "gateway-1")
+	c.forNodes(c.StartNode, "gateway-1")
+	startFromOldDisk()
+	for _, url := range []string{fileURL, gatewayURL + "/v1/status", gatewayURL + "/dashboard/api/repair", gatewayURL + "/metrics"} {
+		c.waitForStatusCode(url, revoked.Token, http.StatusServiceUnavailable)
+		c.waitForStatusCode(url, current.Token, http.StatusServiceUnavailable)
+	}
+	c.waitForStatusCode(revokedLink.URL, "", http.StatusServiceUnavailable)
+	c.forNodes(c.StartNode, c.listNodes(localcluster.RoleCoordinator)...)
+	waitForCurrentCredentials()
+}
+
+func TestCoordinatorThatMissedRepairsDoesNotAnswer(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.Settings.Target, options.Settings.ShardCount = 3, 3, 1
+	})
+	file := c.upload(makeContent(1000))
+	holders := c.waitForHolders(file, "online", 3)
+	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(t)
+	id, replica := clusterFile.Key.ComputeFileID(sha256.Sum256(file.content)), c.GetPool().Get(clusterFile.CoordinatorAddresses[2])
+	lookUpFile := func() error {
+		_, err := wire.Lookup.Call(t.Context(), replica, &wire.LookupRequest{FileId: id[:]})
+		return err
+	}
+	c.waitUntil(lookUpFile)
+	// The log write of a later upload syncs the applied state.
+	later := clusterFile.Key.ComputeFileID(sha256.Sum256(c.upload(makeContent(10)).content))
+	c.waitUntil(func() error {
+		_, err := wire.Lookup.Call(t.Context(), replica, &wire.LookupRequest{FileId: later[:]})
+		return err
+	})
+	c.forNodes(c.KillNode, "coordinator-2", holders[1], holders[2])
+	c.waitForHolders(file, "departed", 2)
+	c.waitUntil(func() error {
+		if online, err := c.listHolders(file, "online"); len(online) < 2 {
+			return errors.Join(err, fmt.Errorf("the online holders are %v; expected a repair", online))
+		}
+		return nil
+	})
+	c.forNodes(c.KillNode, "coordinator-0", "coordinator-1", holders[0])
+	c.forNodes(c.StartNode, "coordinator-2")
+	var batch *wire.LookupBatchResponse
+	c.waitUntil(func() (err error) {
+		batch, err = wire.LookupBatch.Call(t.Context(), replica, wire.NewLookupBatchRequest([]crypt.FileID{id}, 1))
+		return err
+	})
+	for _, location := range batch.ListLocations(1) {
+		if location.IsFound() {
+			t.Errorf("the unconfirmed replica returned %+v", location)
+		}
+	}
+	if err := lookUpFile(); link.GetCode(err) != link.CodeNotLeader {
+		t.Errorf("a lookup on the unconfirmed replica returned %v; expected code not_leader", err)
+	}
+	if _, err := wire.GetConfirmedDirectory.Call(t.Context(), replica, &wire.Empty{}); err == nil {
+		t.Error("the unconfirmed coordinator confirmed its directory")
+	}
+	c.require(c.checkRead(file))
+}
+
+func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.PublicRead = 2, true })
+	gateways := c.Manifest().Gateways
+	c.client = c.connect(gateways[0])
+	deleted, kept := c.upload(makeContent(1000)), c.upload(makeContent(1000))
+	offline := c.waitForHolders(deleted, "online", 8)[0]
+	c.forNodes(c.KillNode, offline)
+	c.forNodes(c.PauseNode, "gateway-1")
+	c.expectError(c.client.Delete(t.Context(), deleted.hash), client.ErrDeletePending)
+	c.expectError(c.checkRead(deleted), client.ErrNotFound)
+
+	c.forNodes(c.KillNode, "coordinator-0", "gateway-1")
+	c.forNodes(c.StartNode, "coordinator-0")
+	c.waitForPeersOnline(11)
+	c.expectError(c.client.Delete(t.Context(), deleted.hash), client.ErrDeletePending)
+	c.runClient(cliutil.ExitUnavailable, "rm", deleted.hash)
+	c.forNodes(c.StartNode, "gateway-1")
+	c.waitUntil(func() error { return c.client.Delete(t.Context(), deleted.hash) })
+
+	// The holder that missed the removal returns to restarted gateways, one with an empty tombstone log.
+	c.forNodes(c.KillNode, "coordinator-0", "gateway-0", "gateway-1")
+	c.require(os.Remove(c.getDataDirectory("gateway-1") + "/tombstones"))
+	c.forNodes(c.StartNode, "gateway-0")
+	c.waitForStatusCode(gateways[0]+"/healthz", "", http.StatusOK)
+	c.forNodes(c.StartNode, "gateway-1", offline)
+	for _, address := range c.Client().GetDirectory().GatewayAddresses {
+		c.waitUntil(func() error {
+			seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerId: c.GetPeerID(offline)})
+			if !seen.GetSeen() {
+				return errors.Join(err, fmt.Errorf("%s has not connected to %s", offline, address))
+			}
+			return nil
+		})
+	}
+	for _, url := range gateways {
+		c.waitForStatusCode(url+"/v1/files/"+kept.hash, "", http.StatusOK)
+		c.waitForStatusCode(url+"/v1/files/"+deleted.hash, "", http.StatusServiceUnavailable)
+	}
+}
