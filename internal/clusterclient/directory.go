@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -80,8 +82,9 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	if ctx.Err() != nil {
 		return
 	}
+	previous := w.directory
 	w.directory, w.err = directory, err
-	if next := selectDirectory(c.GetDirectory(), c.watchers); next != c.GetDirectory() {
+	if next := applyRevocations(selectDirectory(c.GetDirectory(), c.watchers), previous, directory); next != c.GetDirectory() {
 		c.adoptDirectory(next)
 	}
 	c.updateWatchers()
@@ -150,6 +153,38 @@ func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wir
 		}
 	}
 	return current
+}
+
+// applyRevocations returns current with the revocations that one coordinator applied between previous and next, either
+// of which may be nil. After old disks took the root group back in time, its changes have versions that selectDirectory
+// ignores. A revocation is final, so one from a replica that merely lags changes nothing, and the result is current.
+func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
+	if next == nil || next == current || next.Epoch != current.Epoch {
+		return current
+	}
+	merged := proto.CloneOf(current)
+	merged.RevokedPeerIds = appendMissingIDs(merged.RevokedPeerIds, next.RevokedPeerIds)
+	merged.RevokedInvitationIds = appendMissingIDs(merged.RevokedInvitationIds, next.RevokedInvitationIds)
+	if previous.GetEpoch() == next.Epoch && previous.Version < next.Version {
+		merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *wire.Credential) bool {
+			isSame := func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }
+			return slices.ContainsFunc(previous.Credentials, isSame) && !slices.ContainsFunc(next.Credentials, isSame)
+		})
+	}
+	if proto.Equal(merged, current) {
+		return current
+	}
+	return merged
+}
+
+func appendMissingIDs(ids, additions []uint64) []uint64 {
+	sortedIDs := slices.Sorted(slices.Values(ids))
+	for _, id := range additions {
+		if _, isPresent := slices.BinarySearch(sortedIDs, id); !isPresent {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // countReports counts the directory's coordinators that report its epoch, and those whose first poll is running.
