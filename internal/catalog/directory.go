@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,13 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
 	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)
 	next.RevokedInvitationIds = editList(next.RevokedInvitationIds, request.RevokeInvitationId, 0)
+	// A leader of release 1 proposes these fields without knowing them, and its replicas ignore them.
+	if next.HasCatalogVersion(wire.CatalogVersion2) {
+		next.RevokedPeerIds = editList(next.RevokedPeerIds, 0, request.ReadmitPeerId)
+		next.RevokedInvitationIds = editList(next.RevokedInvitationIds, 0, request.ReadmitInvitationId)
+		next.ClosedInvitationIds = editList(next.ClosedInvitationIds, request.ReadmitInvitationId, 0)
+		next.ClosedInvitationIds = editList(next.ClosedInvitationIds, request.CloseInvitationId, 0)
+	}
 	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
 	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
 		if err := next.AssignGroups(); err != nil {
@@ -42,6 +50,20 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 		}
 		next.Clock = request.Clock
 	}
+	return t.replaceDirectory(next)
+}
+
+func (t *rootTransaction) raiseCatalogVersion(version uint32) Result {
+	next := proto.CloneOf(t.directory)
+	next.CatalogVersion, t.meta.FormatVersion = max(next.CatalogVersion, version), max(t.meta.FormatVersion, version)
+	return t.replaceDirectory(next)
+}
+
+func newCatalogVersionError(version uint32) error {
+	return fmt.Errorf("catalog format version is %d; this program reads versions 1 to %d", version, wire.CurrentCatalogVersion)
+}
+
+func (t *rootTransaction) replaceDirectory(next *wire.Directory) Result {
 	if proto.Equal(next, t.directory) {
 		return Result{}
 	}

@@ -47,7 +47,7 @@ func NewRoot() *Root { return &Root{state: RootState{Changed: make(chan struct{}
 // SeedRoot writes the initial state of a new root group.
 func SeedRoot(batch *pebble.Batch, directory *wire.Directory) error {
 	t := transaction{batch: batch}
-	t.write(makeKey(prefixMeta), &catalogpb.RootMeta{FormatVersion: FormatVersion})
+	t.write(makeKey(prefixMeta), &catalogpb.RootMeta{FormatVersion: max(1, directory.CatalogVersion)})
 	t.write(makeKey(prefixDirectory), directory)
 	return t.err
 }
@@ -58,8 +58,9 @@ func (r *Root) Load(reader pebble.Reader) error {
 	if found, err := readRecord(reader, makeKey(prefixMeta), next.Meta); !found {
 		return err
 	}
-	if err := checkFormatVersion(next.Meta.FormatVersion); err != nil {
-		return err
+	// The root's format version is the catalog version, so a program that does not implement it cannot start.
+	if version := next.Meta.FormatVersion; version < 1 || version > wire.CurrentCatalogVersion {
+		return newCatalogVersionError(version)
 	}
 	if _, err := readRecord(reader, makeKey(prefixDirectory), next.Directory); err != nil {
 		return err
@@ -90,6 +91,11 @@ func (r *Root) Apply(batch *pebble.Batch, data []byte) (any, error) {
 			return reject(link.CodeConflict, "history version is %d, not %d", t.meta.HistoryVersion, version), nil
 		}
 		t.appendHistory(command.RecordHistory.Observations)
+	case *catalogpb.RootCommand_RaiseCatalogVersion:
+		if command.RaiseCatalogVersion > wire.CurrentCatalogVersion {
+			return nil, newCatalogVersionError(command.RaiseCatalogVersion)
+		}
+		result = t.raiseCatalogVersion(command.RaiseCatalogVersion)
 	default:
 		return nil, fmt.Errorf("root command of %d bytes has an unknown type; upgrade this coordinator", len(data))
 	}

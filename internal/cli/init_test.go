@@ -22,6 +22,7 @@ const testGatewayAddress = "127.0.0.1:7402"
 func serveFakeCoordinator(t *testing.T, listener net.Listener, authority *identity.Authority) *atomic.Pointer[wire.Directory] {
 	var directory atomic.Pointer[wire.Directory]
 	mux := link.NewMux()
+	wire.HandleProgramVersion(mux)
 	wire.Bootstrap.Handle(mux, func(_ context.Context, request *wire.BootstrapRequest) (*wire.Empty, error) {
 		request.Directory.GatewayAddresses = []string{testGatewayAddress}
 		directory.Store(request.Directory)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +15,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+const (
+	peerUsage       = "peer {NAME | ID}"
+	invitationUsage = "invitation {INVITATION | ID}"
+	confirmAdvice   = "nothing was changed; pass --confirm to proceed"
+)
+
+func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
 func commitRevocation(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field, value string) error {
 	if _, err := run.UpdateDirectory(ctx, request); err != nil {
 		return err
@@ -21,47 +30,137 @@ func commitRevocation(ctx context.Context, run *operatorRun, request *wire.Updat
 	return cliutil.PrintResult(run.command, map[string]string{field: value}, "revoked "+value+"\n")
 }
 
+type revokeFlags struct{ expelsPeers, isConfirmed bool }
+
 func newRevokeCommand() *cobra.Command {
-	return newParentCommand("revoke", "Revoke a peer or an invitation",
-		newOperatorCommand(&cobra.Command{Use: "peer {NAME | ID}", Short: "Disconnect a peer for good", Args: cobra.ExactArgs(1)}, revokePeer),
-		newOperatorCommand(&cobra.Command{
-			Use: "invitation {INVITATION | ID}", Short: "Refuse an invitation, and disconnect every peer that joined with it", Args: cobra.ExactArgs(1),
-		}, revokeInvitation))
+	f := &revokeFlags{}
+	peer := newOperatorCommand(&cobra.Command{Use: peerUsage, Short: "Expel a peer", Args: cobra.ExactArgs(1)}, f.revokePeer)
+	peer.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed although files may have no other reachable copy")
+	invitation := newOperatorCommand(&cobra.Command{
+		Use: invitationUsage, Short: "Stop new peers from joining with an invitation", Args: cobra.ExactArgs(1),
+	}, f.revokeInvitation)
+	invitation.Flags().BoolVar(&f.expelsPeers, "expel-peers", false, "also expel every peer that joined with it; without --confirm, only show the effect")
+	invitation.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed with --expel-peers")
+	return newParentCommand("revoke", "Revoke a peer or an invitation", peer, invitation)
 }
 
-func revokePeer(ctx context.Context, run *operatorRun) error {
-	nameOrID := strings.TrimSpace(run.arguments[0])
-	peers, err := run.FindPeers(ctx, nameOrID)
+func (f *revokeFlags) revokePeer(ctx context.Context, run *operatorRun) error {
+	id, err := findPeerID(ctx, run)
 	if err != nil {
 		return err
 	}
+	if !f.isConfirmed {
+		fileCount, err := run.CountDependentFiles(ctx, []uint64{id})
+		if err != nil {
+			return fmt.Errorf("%w; %s", err, confirmAdvice)
+		}
+		if fileCount > 0 {
+			return link.Errorf(link.CodeConflict, "%d files on peer %016x have no other reachable copy; %s", fileCount, id, confirmAdvice)
+		}
+	}
+	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokePeerId: id}, "peer_id", formatID(id))
+}
+
+func (f *revokeFlags) revokeInvitation(ctx context.Context, run *operatorRun) error {
+	id, err := parseInvitationID(run.arguments[0])
+	switch {
+	case err != nil:
+		return err
+	case f.expelsPeers && f.isConfirmed:
+		return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokeInvitationId: id}, "invitation_id", formatID(id))
+	case f.expelsPeers:
+		return fmt.Errorf("%w; %s", describeExpulsion(ctx, run, id), confirmAdvice)
+	case f.isConfirmed:
+		return cliutil.UsageErrorf("--confirm applies only with --expel-peers")
+	}
+	if err := run.CloseInvitation(ctx, id); err != nil {
+		return err
+	}
+	return cliutil.PrintResult(run.command, map[string]string{"invitation_id": formatID(id)},
+		"revoked "+formatID(id)+"; the peers that joined with it stay, unless you pass --expel-peers\n")
+}
+
+// describeExpulsion returns an error that states the effect of expelling an invitation's peers, or why that is unknown.
+func describeExpulsion(ctx context.Context, run *operatorRun, invitationID uint64) error {
+	peerIDs, err := run.ListInvitedPeers(ctx, invitationID)
+	if err != nil {
+		return err
+	}
+	fileCount, err := run.CountDependentFiles(ctx, peerIDs)
+	if err != nil {
+		return err
+	}
+	return link.Errorf(link.CodeConflict,
+		"this would expel %d online peers, and leave %d files without a reachable copy; offline peers of invitation %016x are expelled too, and are not counted",
+		len(peerIDs), fileCount, invitationID)
+}
+
+func newReadmitCommand() *cobra.Command {
+	return newParentCommand("readmit", "Let expelled peers connect again",
+		newOperatorCommand(&cobra.Command{Use: peerUsage, Short: "Undo 'revoke peer'", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, run *operatorRun) error {
+				id, err := findPeerID(ctx, run)
+				if err != nil {
+					return err
+				}
+				return commitReadmission(ctx, run, &wire.UpdateDirectoryRequest{ReadmitPeerId: id}, "peer_id", id)
+			}),
+		newOperatorCommand(&cobra.Command{Use: invitationUsage, Short: "Readmit an invitation's peers; it still admits no new ones", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, run *operatorRun) error {
+				id, err := parseInvitationID(run.arguments[0])
+				if err != nil {
+					return err
+				}
+				return commitReadmission(ctx, run, &wire.UpdateDirectoryRequest{ReadmitInvitationId: id}, "invitation_id", id)
+			}))
+}
+
+func commitReadmission(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field string, id uint64) error {
+	directory, err := run.GetUpgradedDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(directory.RevokedPeerIds, request.ReadmitPeerId) && !slices.Contains(directory.RevokedInvitationIds, request.ReadmitInvitationId) {
+		return link.Errorf(link.CodeNotFound, "no expulsion names %s %016x", field, id)
+	}
+	if _, err := run.UpdateDirectory(ctx, request); err != nil {
+		return err
+	}
+	return cliutil.PrintResult(run.command, map[string]string{field: formatID(id)},
+		"readmitted "+formatID(id)+"; a peer that does not run as a service must be started again\n")
+}
+
+// findPeerID returns the ID of the peer that the command's argument names.
+func findPeerID(ctx context.Context, run *operatorRun) (uint64, error) {
+	nameOrID := strings.TrimSpace(run.arguments[0])
+	peers, err := run.FindPeers(ctx, nameOrID)
+	if err != nil {
+		return 0, err
+	}
 	peerIDs := make([]string, len(peers))
 	for index, peer := range peers {
-		peerIDs[index] = fmt.Sprintf("%016x", peer.PeerId)
 		// A peer can declare another's ID as its name, and must not hide it that way.
-		if strings.EqualFold(peerIDs[index], nameOrID) {
-			peers, peerIDs = peers[index:index+1], peerIDs[index:index+1]
-			break
+		if peerIDs[index] = formatID(peer.PeerId); strings.EqualFold(peerIDs[index], nameOrID) {
+			return peer.PeerId, nil
 		}
 	}
 	switch {
 	case len(peers) == 0 || nameOrID == "":
-		return link.Errorf(link.CodeNotFound, "no peer has the name or ID %q", nameOrID)
+		return 0, link.Errorf(link.CodeNotFound, "no peer has the name or ID %q", nameOrID)
 	case len(peers) > 1:
-		return link.Errorf(link.CodeConflict, "the peers %v all have the name %q; pass an ID", peerIDs, nameOrID)
+		return 0, link.Errorf(link.CodeConflict, "the peers %v all have the name %q; pass an ID", peerIDs, nameOrID)
 	}
-	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokePeerId: peers[0].PeerId}, "peer_id", peerIDs[0])
+	return peers[0].PeerId, nil
 }
 
-func revokeInvitation(ctx context.Context, run *operatorRun) error {
-	text := strings.TrimSpace(run.arguments[0])
-	id, err := strconv.ParseUint(text, 16, 64)
-	if err != nil || len(text) != 16 || id == 0 {
-		invitation, err := identity.ParseInvitation(text)
-		if err != nil {
-			return cliutil.UsageErrorf("expected an invitation, or its invitation_id of 16 hexadecimal digits: %w", err)
-		}
-		id = invitation.ID
+func parseInvitationID(text string) (uint64, error) {
+	text = strings.TrimSpace(text)
+	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == 16 && id != 0 {
+		return id, nil
 	}
-	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokeInvitationId: id}, "invitation_id", fmt.Sprintf("%016x", id))
+	invitation, err := identity.ParseInvitation(text)
+	if err != nil {
+		return 0, cliutil.UsageErrorf("expected an invitation, or its invitation_id of 16 hexadecimal digits: %w", err)
+	}
+	return invitation.ID, nil
 }

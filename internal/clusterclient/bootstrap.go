@@ -54,6 +54,11 @@ func Bootstrap(
 		}
 		directory = existing
 	}
+	for _, address := range addresses {
+		if err := wire.CheckProgramVersion(ctx, retryingCaller{pool.Get(address)}, address, directory.CatalogVersion); err != nil {
+			return err
+		}
+	}
 	for _, isDryRun := range []bool{true, false} {
 		for _, address := range addresses {
 			request := &wire.BootstrapRequest{Directory: directory, DryRun: isDryRun}

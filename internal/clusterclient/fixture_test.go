@@ -56,6 +56,7 @@ func startCluster(t testing.TB, coordinatorCount int, replicaCount uint32) *test
 	for range coordinatorCount {
 		m := &mockCoordinator{Proxy: livenesstest.NewProxy(t), cluster: c, mux: link.NewMux(), release: make(chan struct{})}
 		wire.WatchDirectory.Handle(m.mux, m.watchDirectory)
+		wire.HandleProgramVersion(m.mux)
 		wire.Bootstrap.Handle(m.mux, m.bootstrap)
 		wire.UpdateDirectory.Handle(m.mux, m.updateDirectory)
 		wire.DeleteFile.Handle(m.mux, m.deleteFile)

@@ -135,10 +135,12 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	case <-ctx.Done(): // If Open fails, it waits for this call to return.
 		return
 	}
-	if group.ID() != wire.RootGroup {
-		var indexer sync.WaitGroup
-		defer indexer.Wait()
-		indexer.Go(func() { c.maintainIndex(ctx, group) })
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	if group.ID() == wire.RootGroup {
+		worker.Go(func() { c.raiseCatalogVersion(ctx) })
+	} else {
+		worker.Go(func() { c.maintainIndex(ctx, group) })
 	}
 	for ctx.Err() == nil {
 		c.mutex.RLock()

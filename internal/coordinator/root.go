@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -22,24 +23,35 @@ const (
 )
 
 func (c *coordinator) registerRootMethods(mux *link.Mux) {
+	wire.HandleProgramVersion(mux)
+	handleOnLeader(c, mux, wire.CountDependentFiles, (*shardleader.Leader).CountDependentFiles)
 	wire.Bootstrap.Handle(mux, c.bootstrap)
 	wire.WatchDirectory.Handle(mux, c.watchDirectory)
 	wire.UpdateDirectory.Handle(mux, func(ctx context.Context, request *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
+		if err := c.checkDirectoryUpdate(ctx, request); err != nil {
+			return nil, err
+		}
 		err := c.proposeToRoot(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_UpdateDirectory{UpdateDirectory: request}})
 		_, root := c.getRoot()
 		return root.Directory, err
 	})
 	wire.ImportHistory.Handle(mux, func(ctx context.Context, request *wire.ImportHistoryRequest) (*wire.Empty, error) {
+		directory, err := c.readCurrentDirectory(ctx)
+		if err == nil {
+			err = c.checkNoFiles(ctx, directory)
+		}
+		if err != nil {
+			return nil, err
+		}
 		return &wire.Empty{}, c.proposeToRoot(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_ImportHistory{ImportHistory: request}})
 	})
 }
 
 func (c *coordinator) proposeToRoot(ctx context.Context, command *catalogpb.RootCommand) error {
-	group, _ := c.getRoot()
-	if group == nil {
-		return link.Errorf(link.CodeNotLeader, "coordinator %s has no replica of the root group", c.config.AdvertiseAddress)
+	group, err := c.findGroup(wire.RootGroup)
+	if err == nil {
+		_, err = catalog.Propose(ctx, group, command)
 	}
-	_, err := catalog.Propose(ctx, group, command)
 	return err
 }
 

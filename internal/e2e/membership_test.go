@@ -255,7 +255,7 @@ func TestCredentialsGatewaysAndRevocations(t *testing.T) {
 	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", strings.ToUpper(peers[0]))
 	invitation, err := os.ReadFile(filepath.Join(cluster.options.Directory, "invitations", peers[1]+".txt"))
 	cluster.require(err)
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "invitation", string(invitation))
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
 	cluster.waitForPeersOnline(10)
 
 	var list struct {

@@ -47,11 +47,28 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 	if err := settings.checkRevocation(peerID, invitationID); err != nil {
 		return nil, err
 	}
+	if p.principal.Role == identity.RoleAnonymous && settings.closedInvitationIDs[invitationID] {
+		return nil, newRevokedInvitationError(invitationID)
+	}
 	certificate, err := authority.IssuePeerCertificate(peerID, invitationID, request.PublicKey)
 	if err != nil {
 		return nil, err
 	}
 	return &wire.EnrollResponse{Certificate: certificate}, nil
+}
+
+func newRevokedInvitationError(invitationID uint64) error {
+	return link.Errorf(link.CodeDenied, "invitation %016x is revoked; ask the archive's operator for a new one", invitationID)
+}
+
+func (h *Hub) listInvitedPeers(_ context.Context, request *wire.InvitedPeersRequest) (*wire.InvitedPeersResponse, error) {
+	response := &wire.InvitedPeersResponse{}
+	for s := range h.iterateSessions {
+		if s.principal.InvitationID == request.InvitationId {
+			response.PeerIds = append(response.PeerIds, s.principal.PeerID)
+		}
+	}
+	return response, nil
 }
 
 // getPublicKey returns the key of a peer's certificate.

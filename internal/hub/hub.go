@@ -84,6 +84,7 @@ type settings struct {
 	isRegistered         bool
 	revokedPeerIDs       map[uint64]bool
 	revokedInvitationIDs map[uint64]bool
+	closedInvitationIDs  map[uint64]bool
 }
 
 // New returns a hub. It accepts peers once both Serve and SetDirectory have been called.
@@ -104,6 +105,8 @@ func New(config Config) *Hub {
 	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
+	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
+	wire.HandleProgramVersion(config.ServerMux)
 	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute)
 	return h
 }
@@ -135,6 +138,7 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 		isRegistered:         slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),
 		revokedPeerIDs:       makeSet(directory.GetRevokedPeerIds()),
 		revokedInvitationIDs: makeSet(directory.GetRevokedInvitationIds()),
+		closedInvitationIDs:  makeSet(directory.GetClosedInvitationIds()),
 	}
 	if next.heartbeatInterval <= 0 {
 		next.heartbeatInterval = wire.NewDefaultSettings().GetHeartbeatInterval()
@@ -177,7 +181,7 @@ func (s *settings) checkRevocation(peerID, invitationID uint64) error {
 	case s.revokedPeerIDs[peerID]:
 		return link.Errorf(link.CodeDenied, "peer %016x is revoked; contact the archive's operator", peerID)
 	case s.revokedInvitationIDs[invitationID]:
-		return link.Errorf(link.CodeDenied, "invitation %016x is revoked; ask the archive's operator for a new one", invitationID)
+		return newRevokedInvitationError(invitationID)
 	}
 	return nil
 }

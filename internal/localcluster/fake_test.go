@@ -102,6 +102,7 @@ func runFakeCoordinator(ctx context.Context, flags map[string]string) error {
 		return err
 	}
 	path, mux := filepath.Join(flags["--data-directory"], "directory"), link.NewMux()
+	wire.HandleProgramVersion(mux)
 	wire.Bootstrap.Handle(mux, func(_ context.Context, request *wire.BootstrapRequest) (*wire.Empty, error) {
 		if clusterFile.Initialized {
 			return nil, link.Errorf(link.CodeConflict, "bootstrapped twice")

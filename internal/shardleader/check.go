@@ -2,11 +2,13 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/roster"
@@ -30,11 +32,7 @@ func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest
 	if request.Verify {
 		pageSize = verifyPageVolumes
 	}
-	var volumeIDs []uint64
-	err := l.Group.View(func(reader pebble.Reader) (err error) {
-		volumeIDs, err = catalog.ListVolumeIDs(reader, request.FirstVolumeId, pageSize+1)
-		return err
-	})
+	volumeIDs, err := l.listVolumePage(request.FirstVolumeId, pageSize+1)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +60,45 @@ func (l *Leader) CheckReferences(ctx context.Context, request *wire.CheckReferen
 		response.Missing, err = catalog.FindMissingReferences(reader, request.References)
 		return err
 	})
+}
+
+// CountDependentFiles counts the files that could not be read without the request's peers.
+func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	volumeIDs, err := l.listVolumePage(0, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(request.PeerIds)
+	slices.Sort(request.RevokedPeerIds)
+	response := &wire.DependentFilesResponse{}
+	for _, volumeID := range volumeIDs {
+		volume := l.getVolume(volumeID)
+		var held, reachableElsewhere seqset.Set
+		for _, holder := range volume.Holders {
+			_, isSelected := slices.BinarySearch(request.PeerIds, holder.PeerID)
+			_, isRevoked := slices.BinarySearch(request.RevokedPeerIds, holder.PeerID)
+			switch {
+			case isRevoked:
+			case isSelected:
+				held = held.Union(volume.ListCopies(&holder))
+			case l.getClass(&holder).includes(classOnline):
+				reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
+			}
+		}
+		response.FileCount += held.Subtract(reachableElsewhere).Count()
+	}
+	return response, nil
+}
+
+func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		volumeIDs, err = catalog.ListVolumeIDs(reader, firstVolumeID, limit)
+		return err
+	})
+	return volumeIDs, err
 }
 
 // checkVolume adds a volume's counts and findings to response.
@@ -97,24 +134,57 @@ func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, reques
 	return err
 }
 
-// findBadCopies reads back the online holders' copies, and returns by holder index those that were not verified.
+// findBadCopies returns, by holder index, the online holders' copies that are known to be damaged or are not returned intact.
 func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume) []seqset.Set {
 	badCopies := make([]seqset.Set, len(volume.Holders))
-	var jobs errgroup.Group
+	var jobs sync.WaitGroup
 	for index, holder := range volume.Holders {
 		if l.getClass(&holder).includes(classOnline) {
-			jobs.Go(func() error {
-				job := &copyJob{volumeID: volume.ID, files: volume.ListCopies(&holder), sourcePeerIDs: []uint64{holder.PeerID}}
-				err := l.runCopyJob(ctx, job)
-				badCopies[index] = job.files.Subtract(job.copied).Intersect(l.Shard.GetVolume(volume.ID).Live)
-				return err
+			jobs.Go(func() {
+				copies := volume.ListCopies(&holder)
+				bad := copies.Subtract(l.listIntactCopies(ctx, volume.ID, holder.PeerID, copies))
+				bad = bad.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
+				badCopies[index] = bad.Intersect(l.getVolume(volume.ID).Live)
 			})
 		}
 	}
-	if err := jobs.Wait(); err != nil {
-		l.Logger.Info("a copy failed verification", "error", err)
-	}
+	jobs.Wait()
 	return badCopies
+}
+
+// listIntactCopies reads back a peer's copies. Each batch is its own job, because a job ends after two failed batches.
+func (l *Leader) listIntactCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact seqset.Set) {
+	for {
+		if copies = copies.Intersect(l.getVolume(volumeID).Live); copies.IsEmpty() {
+			return intact
+		}
+		job := &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{peerID}}
+		var err error
+		if _, job.files, err = l.readManifest(volumeID, copies, maxBatchFiles, maxBatchBytes); err == nil {
+			err = l.runCopyJob(ctx, job)
+		}
+		intact, copies = intact.Union(job.copied), copies.Subtract(job.files)
+		if err != nil {
+			l.Logger.Info("a copy failed verification", "error", err)
+		}
+		if ctx.Err() != nil || err != nil && !job.hasPeerFailed {
+			return intact
+		}
+	}
+}
+
+// listDamagedCopies asks the peer, because the catalog does not distinguish a copy that the peer found damaged from one
+// that it never had. A peer of release 1 does not answer.
+func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	response, callErr := wire.ListDamagedCopies.Call(ctx, l.Network.Route(peerID), &wire.DamagedCopiesRequest{VolumeId: volumeID})
+	damaged, parseErr := seqset.Parse(response.GetGenerations())
+	if err := errors.Join(callErr, parseErr); err != nil {
+		l.Logger.Debug("a peer did not list its damaged copies", "error", err)
+		return ""
+	}
+	return damaged
 }
 
 // classifyFiles returns the files that have each problem. badCopies, by holder index, do not count as copies.

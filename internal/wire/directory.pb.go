@@ -206,15 +206,18 @@ type Directory struct {
 	Clock                *Clock    `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	CoordinatorAddresses []string  `protobuf:"bytes,5,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
 	// The intended members of each Raft group, by group ID: the root group, then the shards.
-	Groups               []*GroupMembers `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	GatewayAddresses     []string        `protobuf:"bytes,7,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
-	Credentials          []*Credential   `protobuf:"bytes,8,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	RevokedPeerIds       []uint64        `protobuf:"fixed64,9,rep,packed,name=revoked_peer_ids,json=revokedPeerIds,proto3" json:"revoked_peer_ids,omitempty"`
-	RevokedInvitationIds []uint64        `protobuf:"fixed64,10,rep,packed,name=revoked_invitation_ids,json=revokedInvitationIds,proto3" json:"revoked_invitation_ids,omitempty"`
+	Groups           []*GroupMembers `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	GatewayAddresses []string        `protobuf:"bytes,7,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	Credentials      []*Credential   `protobuf:"bytes,8,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	RevokedPeerIds   []uint64        `protobuf:"fixed64,9,rep,packed,name=revoked_peer_ids,json=revokedPeerIds,proto3" json:"revoked_peer_ids,omitempty"`
+	// These invitations admit no new peer, and the peers that joined with them are expelled.
+	RevokedInvitationIds []uint64 `protobuf:"fixed64,10,rep,packed,name=revoked_invitation_ids,json=revokedInvitationIds,proto3" json:"revoked_invitation_ids,omitempty"`
 	// The catalog version that every coordinator implements. Zero stands for version 1. It never decreases.
 	CatalogVersion uint32 `protobuf:"varint,11,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These invitations admit no new peer. Their peers stay.
+	ClosedInvitationIds []uint64 `protobuf:"fixed64,12,rep,packed,name=closed_invitation_ids,json=closedInvitationIds,proto3" json:"closed_invitation_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -322,6 +325,13 @@ func (x *Directory) GetCatalogVersion() uint32 {
 		return x.CatalogVersion
 	}
 	return 0
+}
+
+func (x *Directory) GetClosedInvitationIds() []uint64 {
+	if x != nil {
+		return x.ClosedInvitationIds
+	}
+	return nil
 }
 
 type GroupMembers struct {
@@ -560,8 +570,13 @@ type UpdateDirectoryRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,10,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// A removed coordinator whose replicas have moved. It leaves the root group.
 	ReleaseCoordinator string `protobuf:"bytes,40,opt,name=release_coordinator,json=releaseCoordinator,proto3" json:"release_coordinator,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Before catalog version 2 the following fields have no effect, as on a replica of release 1.
+	CloseInvitationId uint64 `protobuf:"fixed64,11,opt,name=close_invitation_id,json=closeInvitationId,proto3" json:"close_invitation_id,omitempty"`
+	ReadmitPeerId     uint64 `protobuf:"fixed64,12,opt,name=readmit_peer_id,json=readmitPeerId,proto3" json:"readmit_peer_id,omitempty"`
+	// Makes a revoked invitation a closed one.
+	ReadmitInvitationId uint64 `protobuf:"fixed64,13,opt,name=readmit_invitation_id,json=readmitInvitationId,proto3" json:"readmit_invitation_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -671,6 +686,72 @@ func (x *UpdateDirectoryRequest) GetReleaseCoordinator() string {
 	return ""
 }
 
+func (x *UpdateDirectoryRequest) GetCloseInvitationId() uint64 {
+	if x != nil {
+		return x.CloseInvitationId
+	}
+	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetReadmitPeerId() uint64 {
+	if x != nil {
+		return x.ReadmitPeerId
+	}
+	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetReadmitInvitationId() uint64 {
+	if x != nil {
+		return x.ReadmitInvitationId
+	}
+	return 0
+}
+
+// ProgramVersion describes the program that a coordinator or a gateway runs.
+type ProgramVersion struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CatalogVersion uint32                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ProgramVersion) Reset() {
+	*x = ProgramVersion{}
+	mi := &file_wire_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgramVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgramVersion) ProtoMessage() {}
+
+func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
+func (*ProgramVersion) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProgramVersion) GetCatalogVersion() uint32 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // Observation is a batch of uptime history at one policy time.
 type Observation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +767,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +779,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +792,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -759,7 +840,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +852,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +865,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -813,7 +894,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +906,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +919,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -874,7 +955,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xf9\x03\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xad\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -887,7 +968,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10revoked_peer_ids\x18\t \x03(\x06R\x0erevokedPeerIds\x124\n" +
 	"\x16revoked_invitation_ids\x18\n" +
 	" \x03(\x06R\x14revokedInvitationIds\x12'\n" +
-	"\x0fcatalog_version\x18\v \x01(\rR\x0ecatalogVersion\"B\n" +
+	"\x0fcatalog_version\x18\v \x01(\rR\x0ecatalogVersion\x122\n" +
+	"\x15closed_invitation_ids\x18\f \x03(\x06R\x13closedInvitationIds\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\"\\\n" +
@@ -902,7 +984,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x92\x05\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -916,7 +998,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05clock\x18\t \x01(\v2\x14.holdfast.wire.ClockR\x05clock\x12)\n" +
 	"\x10expected_version\x18\n" +
 	" \x01(\x04R\x0fexpectedVersion\x12/\n" +
-	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\"\xd7\x01\n" +
+	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\x12.\n" +
+	"\x13close_invitation_id\x18\v \x01(\x06R\x11closeInvitationId\x12&\n" +
+	"\x0freadmit_peer_id\x18\f \x01(\x06R\rreadmitPeerId\x122\n" +
+	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\"9\n" +
+	"\x0eProgramVersion\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xd7\x01\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tpolicy_ms\x18\x01 \x01(\x03R\bpolicyMs\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.holdfast.wire.PeerRecordR\x05peers\x12&\n" +
@@ -943,7 +1030,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_directory_proto_goTypes = []any{
 	(*Settings)(nil),               // 0: holdfast.wire.Settings
 	(*Clock)(nil),                  // 1: holdfast.wire.Clock
@@ -953,10 +1040,11 @@ var file_wire_directory_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),       // 5: holdfast.wire.BootstrapRequest
 	(*WatchDirectoryRequest)(nil),  // 6: holdfast.wire.WatchDirectoryRequest
 	(*UpdateDirectoryRequest)(nil), // 7: holdfast.wire.UpdateDirectoryRequest
-	(*Observation)(nil),            // 8: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 9: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 10: holdfast.wire.ImportHistoryRequest
-	(*PeerSpec)(nil),               // 11: holdfast.wire.PeerSpec
+	(*ProgramVersion)(nil),         // 8: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 9: holdfast.wire.Observation
+	(*PeerRecord)(nil),             // 10: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 11: holdfast.wire.ImportHistoryRequest
+	(*PeerSpec)(nil),               // 12: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	0,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
@@ -966,9 +1054,9 @@ var file_wire_directory_proto_depIdxs = []int32{
 	2,  // 4: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
 	4,  // 5: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
 	1,  // 6: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	9,  // 7: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	11, // 8: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	8,  // 9: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	10, // 7: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 8: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	9,  // 9: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -988,7 +1076,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
