@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/gofrs/flock"
 )
@@ -47,7 +46,7 @@ func WriteStreamAtomic(path string, mode fs.FileMode, write func(io.Writer) erro
 	}
 	err = errors.Join(writeAndSync(file, mode, write), file.Close())
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = Rename(file.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())
@@ -67,16 +66,8 @@ func writeAndSync(file *os.File, mode fs.FileMode, write func(io.Writer) error) 
 }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.
-// It does nothing on Windows, where a directory that is opened for reading cannot be synced.
 func SyncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	directory, err := os.Open(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
+	if err := syncDirectory(path); err != nil {
 		return fmt.Errorf("sync directory %s: %w", path, err)
 	}
 	return nil

@@ -124,6 +124,7 @@ func (p *pack) checkUnchanged(file File) error {
 
 // applyRecords updates the index, and fails if a concurrent request made a copy obsolete. It requires mu.
 func (p *pack) applyRecords(records []record) (err error) {
+	p.noteIndexChange()
 	for _, r := range records {
 		previous, ok := p.applyRecord(r)
 		switch {

@@ -50,13 +50,19 @@ func (OSFileSystem) Create(path string) (File, error) {
 func (OSFileSystem) Open(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
 
 // Rename implements FileSystem.
-func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (OSFileSystem) Rename(oldPath, newPath string) error { return fsutil.Rename(oldPath, newPath) }
 
 // Remove implements FileSystem.
 func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
 
 // SyncDirectory implements FileSystem.
 func (OSFileSystem) SyncDirectory(path string) error { return fsutil.SyncDirectory(path) }
+
+// GetFreeBytes implements FileSystem.
+func (OSFileSystem) GetFreeBytes(path string) (int64, error) {
+	freeBytes, _, err := GetDiskSpace(path)
+	return freeBytes, err
+}
 
 // ListDirectory implements FileSystem.
 func (OSFileSystem) ListDirectory(path string) ([]string, error) {

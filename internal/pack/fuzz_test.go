@@ -25,7 +25,7 @@ func FuzzPack(fuzz *testing.F) {
 	}
 	fuzz.Add([]byte{})
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := inspectPack(bytes.NewReader(data), testVolume); err != nil {
+		if _, err := inspectPack(bytes.NewReader(data), testVolume, readIndexCopy(bytes.NewReader(data), testVolume)); err != nil {
 			return
 		}
 		f, added := newFixture(t), makeFile(1000, 1000, 100)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,11 +25,11 @@ const (
 
 	probeFileName   = "probe"
 	reserveFileName = "reserve"
-	// reserveFileBytes is disk space that is held back for tombstones.
+	// reserveFileBytes is disk space that is held back for tombstones and the peer's settings.
 	reserveFileBytes = 128 << 10
-	// minFreeBytes is the free disk space that appends leave. A store accepts new volumes with minAcceptingBytes.
-	minFreeBytes      = 1 << 20
-	minAcceptingBytes = 4 << 20
+	minKeptFreeBytes = 1 << 20
+	// A store accepts new volumes while the disk has minAcceptingBytes beyond the space that it keeps free.
+	minAcceptingBytes = 3 << 20
 	// A store accepts new volumes while 1/quotaHeadroomDivisor of its quota, or maxQuotaHeadroom, is unused.
 	quotaHeadroomDivisor = 32
 	maxQuotaHeadroom     = 256 << 20
@@ -73,10 +74,10 @@ func (s *Store) checkFreeBytes(size int64) error {
 		return nil
 	}
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
-	if err == nil && freeBytes < size+minFreeBytes {
-		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, minFreeBytes)
+	if err == nil && freeBytes < size+s.keptFreeBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, s.keptFreeBytes)
 	}
-	if err == nil && freeBytes >= size+minUncheckedFreeBytes {
+	if err == nil && freeBytes >= size+s.keptFreeBytes+minUncheckedFreeBytes {
 		s.uncheckedBytes.Store(maxUncheckedBytes)
 	}
 	return nil
@@ -90,7 +91,7 @@ func (s *Store) checkDirectory() error {
 	}
 	if err := (*file).CheckLinked(); err != nil {
 		s.setFailing(err)
-		return link.Errorf(link.CodeUnavailable, "directory %s was deleted or replaced; restart the peer: %v", s.directory, err)
+		return link.Errorf(link.CodeUnavailable, "directory %s was deleted or replaced: %v", s.directory, err)
 	}
 	return nil
 }
@@ -104,7 +105,7 @@ func (s *Store) setFailing(err error) {
 }
 
 func (s *Store) runProbes(ctx context.Context) {
-	syncTime, wasNearQuota := time.Now().Add(rand.N(syncProbeInterval)), false
+	syncTime, wasNearQuota, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false, false
 	for probeTime := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
@@ -116,7 +117,11 @@ func (s *Store) runProbes(ctx context.Context) {
 		}
 		probeTime = time.Now()
 		err := s.checkDirectory()
-		if err != nil {
+		isReplaced := err != nil && s.hasProbeFile()
+		if isReplaced && wasReplaced {
+			syncutil.Notify(s.replaced)
+		}
+		if wasReplaced = isReplaced; err != nil {
 			continue
 		}
 		if s.hasRecentError.Swap(false) || s.isFailing.Load() || probeTime.After(syncTime) {
@@ -132,6 +137,15 @@ func (s *Store) runProbes(ctx context.Context) {
 		}
 		wasNearQuota = isNearQuota
 	}
+}
+
+// Replaced returns a channel that is signalled whenever two probes in a row find another pack directory at the store's
+// path. The store never uses that directory; the caller may close it and open a new one.
+func (s *Store) Replaced() <-chan struct{} { return s.replaced }
+
+func (s *Store) hasProbeFile() bool {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	return err == nil && slices.Contains(names, probeFileName)
 }
 
 // openProbeFile opens the file whose identity stands for the directory's.
@@ -156,7 +170,7 @@ func (s *Store) probeDisk() (err error) {
 		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
 		err = errors.Join(writeAt(file, buffer, 0), file.Sync(), readPadded(file, buffer, 0))
 	}
-	if err != nil && !isDiskFull(err) {
+	if err != nil && !IsDiskFull(err) {
 		return err
 	}
 	names, err := s.fileSystem.ListDirectory(s.directory)
@@ -164,6 +178,7 @@ func (s *Store) probeDisk() (err error) {
 		return err
 	}
 	slices.Sort(names)
+	s.hasReserve.Store(slices.Contains(names, reserveFileName))
 	for _, p := range s.listRegisteredPacks() {
 		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
 			p.verifyIndex()
@@ -175,9 +190,9 @@ func (s *Store) probeDisk() (err error) {
 // updateFreeSpace also recreates the reserve file once there is room for it.
 func (s *Store) updateFreeSpace() {
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
-	isLow := err == nil && freeBytes < minAcceptingBytes
+	isLow := err == nil && freeBytes < s.keptFreeBytes+minAcceptingBytes
 	if !isLow && !s.hasReserve.Load() {
-		isLow = isDiskFull(s.createReserve())
+		isLow = IsDiskFull(s.createReserve())
 	}
 	s.isLowOnSpace.Store(isLow)
 }
@@ -204,4 +219,14 @@ func (s *Store) releaseReserve() {
 	s.hasReserve.Store(false)
 	s.isLowOnSpace.Store(true)
 	_ = s.fileSystem.Remove(filepath.Join(s.directory, reserveFileName))
+}
+
+// WriteWithReserve calls write. If the disk is full, it deletes the reserve file of dataDirectory and calls write again.
+// An open store recreates the file once there is room.
+func WriteWithReserve(dataDirectory string, write func() error) error {
+	err := write()
+	if IsDiskFull(err) && os.Remove(filepath.Join(dataDirectory, packDirectoryName, reserveFileName)) == nil {
+		return write()
+	}
+	return err
 }

@@ -38,7 +38,12 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 		if err != nil {
 			return nil, err
 		}
-		found, err := inspectPack(file, volumeID)
+		var saved []record
+		if indexCopy, err := os.Open(getIndexCopyPath(file.Name())); err == nil {
+			saved = readIndexCopy(indexCopy, volumeID)
+			_ = indexCopy.Close()
+		}
+		found, err := inspectPack(file, volumeID, saved)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
 		}
@@ -49,7 +54,7 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 
 // inspectPack reads the index again after a failed verification, because a running peer may have removed or
 // replaced the copy and reclaimed its space.
-func inspectPack(file io.ReaderAt, volumeID uint64) ([]CopyStatus, error) {
+func inspectPack(file io.ReaderAt, volumeID uint64, saved []record) ([]CopyStatus, error) {
 	isIntact := map[int64]bool{} // by extent offset
 	for {
 		log, err := readLog(file, volumeID)
@@ -58,7 +63,9 @@ func inspectPack(file io.ReaderAt, volumeID uint64) ([]CopyStatus, error) {
 		}
 		var copies []CopyStatus
 		hasNewFailure := false
-		for _, entry := range buildIndex(log.records).entries {
+		loaded := buildIndex(log.records)
+		loaded.restoreRecords(saved, func(r record) bool { return r.verifyExtent(file) == nil })
+		for _, entry := range loaded.entries {
 			if !hasExtent(entry) {
 				continue
 			}

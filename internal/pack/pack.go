@@ -44,6 +44,8 @@ type pack struct {
 	// failure is set while the in-memory state does not describe the file. Maintenance reloads the pack.
 	failure     error
 	pendingWork pendingWork
+	// indexChangeTime is the time of the oldest change that the index copy lacks, or zero.
+	indexChangeTime time.Time
 }
 
 func (s *Store) newPack(volumeID uint64, path string) *pack {
@@ -140,8 +142,10 @@ func (p *pack) load() error {
 		return fmt.Errorf("load %s: %w", p.path, err)
 	}
 	loaded, size, isTruncated := buildIndex(log.records), int64(0), false
+	isRestored, isCopyCurrent := false, false
 	if log.blockOffsets != nil {
 		size = max(alignUp(fileSize, slotSize), log.getEndOffset())
+		isRestored, isCopyCurrent = p.restoreIndex(&loaded)
 	}
 	for i := range loaded.entries {
 		if entry := &loaded.entries[i]; hasExtent(*entry) && entry.getDataOffset()+entry.size > fileSize {
@@ -155,9 +159,12 @@ func (p *pack) load() error {
 	p.setSize(size)
 	p.discardWrites()
 	p.fileEpoch++
-	p.pendingWork = pendingWork{needsRewrite: log.isDamaged, hasUnsavedDamage: isTruncated}
-	if log.isDamaged || isTruncated || p.size > p.computeLiveBytes() {
+	p.pendingWork = pendingWork{needsRewrite: log.isDamaged || isRestored, hasUnsavedDamage: isTruncated}
+	if p.pendingWork.needsRewrite || isTruncated || p.size > p.computeLiveBytes() {
 		p.noteGarbage()
+	}
+	if !isCopyCurrent {
+		p.noteIndexChange()
 	}
 	return nil
 }
@@ -177,7 +184,7 @@ func (p *pack) recoverLog() (*scannedLog, int64, error) {
 	case slotCount > log.syncedSlotCount:
 		if err = errors.Join(log.writeRecords(file, nil, nil), file.Sync()); err == nil {
 			_ = log.advance(file, 0)
-		} else if isDiskFull(err) {
+		} else if IsDiskFull(err) {
 			err = nil // The next commit erases the stale slots.
 		}
 	case slotCount < log.syncedSlotCount: // Damage removed the last records, and their slots will be reused.

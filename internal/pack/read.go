@@ -114,6 +114,20 @@ func (p *pack) getInventory() *wire.VolumeInventory {
 	return &wire.VolumeInventory{VolumeId: p.volumeID, Placement: placement, Generations: []byte(seqset.Of(generations...))}
 }
 
+// ListDamagedCopies returns the generations of a volume's copies that failed verification and are still stored.
+func (s *Store) ListDamagedCopies(volumeID uint64) seqset.Set {
+	var generations []uint64
+	if p := s.getPack(volumeID); p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, entry := range p.selectEntries(kindDamaged) {
+			generations = append(generations, entry.generation)
+		}
+	}
+	slices.Sort(generations)
+	return seqset.Of(generations...)
+}
+
 func makeFileEntry(entry record) *wire.FileEntry {
 	return &wire.FileEntry{FileId: slices.Clone(entry.fileID[:]), Generation: entry.generation, SealedSize: entry.size}
 }

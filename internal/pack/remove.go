@@ -50,7 +50,7 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 // commitRemoval commits records, with the space of the reserve file if the disk is full.
 func (p *pack) commitRemoval(records ...record) error {
 	err := p.commitRecords(records...)
-	if isDiskFull(err) {
+	if IsDiskFull(err) {
 		p.store.releaseReserve()
 		err = p.commitRecords(records...)
 	}

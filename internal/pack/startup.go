@@ -22,12 +22,13 @@ func (s *Store) findPacks() error {
 	if err != nil {
 		return err
 	}
+	slices.Sort(names)
 	for _, name := range names {
 		if volumeID, ok := parsePackName(name); ok {
 			p := s.getOrCreatePack(volumeID)
 			p.existedAtStart, p.failure = true, errIndexNotLoaded
 			s.unloadedPackCount.Add(1)
-		} else if strings.HasSuffix(name, stagedSuffix) || strings.HasSuffix(name, temporarySuffix) {
+		} else if isLeftover(name, names) {
 			if err := s.fileSystem.Remove(filepath.Join(s.directory, name)); err != nil {
 				return err
 			}
@@ -40,7 +41,7 @@ func (s *Store) findPacks() error {
 		syncedDirectory = filepath.Dir(s.directory)
 	}
 	for _, err := range []error{s.openProbeFile(), s.fileSystem.SyncDirectory(syncedDirectory)} {
-		if err != nil && !isDiskFull(err) {
+		if err != nil && !IsDiskFull(err) {
 			return err
 		}
 	}
@@ -51,6 +52,15 @@ func (s *Store) findPacks() error {
 		}
 	}
 	return nil
+}
+
+// isLeftover reports whether a file is temporary, or the index copy of a pack that is not in sortedNames.
+func isLeftover(name string, sortedNames []string) bool {
+	if volumeText, ok := strings.CutSuffix(name, indexCopySuffix); ok && isStoreFile(name) {
+		_, hasPack := slices.BinarySearch(sortedNames, volumeText+packSuffix)
+		return !hasPack
+	}
+	return strings.HasSuffix(name, stagedSuffix) || strings.HasSuffix(name, temporarySuffix)
 }
 
 func (s *Store) loadRemainingPacks(ctx context.Context) {

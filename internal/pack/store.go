@@ -31,6 +31,8 @@ import (
 type Options struct {
 	// QuotaBytes bounds the total size of the packs. Zero means unlimited.
 	QuotaBytes int64
+	// KeptFreeBytes is the free disk space that appends leave. At least 1 MiB is left.
+	KeptFreeBytes int64
 	// FileSystem defaults to OSFileSystem. Another one must already have the subdirectory "packs".
 	FileSystem FileSystem
 	Logger     *slog.Logger
@@ -38,11 +40,12 @@ type Options struct {
 
 // Store is the set of packs in one data directory. Only one Store may use a directory at a time.
 type Store struct {
-	directory  string
-	quotaBytes atomic.Int64
-	fileSystem *monitor
-	handles    handleCache
-	logger     *slog.Logger
+	directory     string
+	quotaBytes    atomic.Int64
+	keptFreeBytes int64
+	fileSystem    *monitor
+	handles       handleCache
+	logger        *slog.Logger
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -58,6 +61,7 @@ type Store struct {
 	pendingPacks      map[*pack]struct{}
 	maintenanceWakeup chan struct{}
 	probeWakeup       chan struct{}
+	replaced          chan struct{}
 
 	unloadedPackCount atomic.Int64
 	loaded            chan struct{}
@@ -103,6 +107,8 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		loaded:            make(chan struct{}),
 		probeWakeup:       make(chan struct{}, 1),
+		replaced:          make(chan struct{}, 1),
+		keptFreeBytes:     max(options.KeptFreeBytes, minKeptFreeBytes),
 	}
 	s.SetQuota(options.QuotaBytes)
 	s.handles.fileSystem = s.fileSystem
@@ -153,7 +159,7 @@ func (s *Store) classifyError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case isDiskFull(err):
+	case IsDiskFull(err):
 		s.isLowOnSpace.Store(true)
 		err = link.Errorf(link.CodeFull, "disk is full: %v", err)
 	case link.GetCode(err) == link.CodeInternal || isFileSystemError(err):
@@ -167,7 +173,7 @@ func (s *Store) classifyError(err error) error {
 	return err
 }
 
-func isFileSystemError(err error) bool { return isDiskFull(err) || errors.As(err, new(*fs.PathError)) }
+func isFileSystemError(err error) bool { return IsDiskFull(err) || errors.As(err, new(*fs.PathError)) }
 
 // getPack returns a volume's pack, with its index loaded, or nil.
 func (s *Store) getPack(volumeID uint64) *pack {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -49,7 +50,7 @@ func isStoreFile(name string) bool {
 	_, hasVolumeID := parsePackName(volumeText + packSuffix)
 	extension := filepath.Ext(name)
 	return name == probeFileName || name == reserveFileName ||
-		hasVolumeID && (extension == packSuffix || extension == stagedSuffix || extension == temporarySuffix)
+		hasVolumeID && slices.Contains([]string{packSuffix, indexCopySuffix, stagedSuffix, temporarySuffix}, extension)
 }
 
 // CheckUnused returns an error if the pack directory of dataDirectory has a file that no store created.
