@@ -49,14 +49,15 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 
 type peerFlags struct {
 	roleFlags
-	limits         limitFlags
-	invitation     string
-	invitationFile string
-	name           string
-	timeZone       string
-	network        string
-	sendDelay      time.Duration
-	linkCount      int
+	limits          limitFlags
+	invitation      string
+	invitationFile  string
+	name            string
+	timeZone        string
+	network         string
+	sendDelay       time.Duration
+	linkCount       int
+	ignoresDiskSize bool
 }
 
 func (f *peerFlags) addFlags(command *cobra.Command) {
@@ -70,7 +71,8 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
 	flags.IntVar(&f.linkCount, "gateway-links", 2, "gateways to stay connected to; at least 2 are used")
 	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
-	cobra.CheckErr(flags.MarkHidden("send-delay"))
+	flags.BoolVar(&f.ignoresDiskSize, "ignore-disk-size", false, "for tests: declare a quota above the disk's size unchanged")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("send-delay"), flags.MarkHidden("ignore-disk-size")))
 	cliutil.RequireFlags(command, "data-directory")
 	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
@@ -97,7 +99,7 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 		return err
 	}
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger, config.SendDelay, config.LinkCount = logger, f.sendDelay, f.linkCount
+		config.Logger, config.SendDelay, config.LinkCount, config.IgnoresDiskSize = logger, f.sendDelay, f.linkCount, f.ignoresDiskSize
 		return peer.Run(ctx, config)
 	})
 }
@@ -133,7 +135,9 @@ func (f *peerFlags) getConfig(command *cobra.Command) (peer.Config, error) {
 	return peer.Config{DataDirectory: f.dataDirectory, Invitation: strings.TrimSpace(f.invitation), UpdateSettings: updateSettings}, nil
 }
 
-var clockOffsetPattern = regexp.MustCompile(`^([+-]?\d{1,2}):([0-5]\d)$`)
+// clockOffsetPattern matches hours and minutes. No time zone is 0.30 or 0.45 hours past a whole hour, so those decimals
+// are minutes too. A TOML number loses its trailing zero.
+var clockOffsetPattern = regexp.MustCompile(`^([+-]?\d{1,2})(?::([0-5]\d)|\.(30?|45))$`)
 
 // parseTimeZone returns a UTC offset in minutes, or nil for empty text.
 func parseTimeZone(text string, now time.Time) (*int32, error) {
@@ -146,11 +150,11 @@ func parseTimeZone(text string, now time.Time) (*int32, error) {
 	hoursText, minutes := strings.TrimPrefix(strings.ToUpper(text), "UTC"), 0.0
 	if match := clockOffsetPattern.FindStringSubmatch(hoursText); match != nil {
 		hoursText = match[1]
-		minutes, _ = strconv.ParseFloat(match[2], 64) // The pattern admits only digits.
+		minutes, _ = strconv.ParseFloat((match[2] + match[3] + "0")[:2], 64) // The pattern admits only digits.
 	}
 	hours, err := strconv.ParseFloat(hoursText, 64)
 	offset := math.Round(hours*60 + math.Copysign(minutes, hours))
-	if err != nil || math.IsNaN(offset) || offset < wire.MinTimeZoneMinutes || offset > wire.MaxTimeZoneMinutes {
+	if err != nil || math.Mod(hours, 0.25) != 0 || offset < wire.MinTimeZoneMinutes || offset > wire.MaxTimeZoneMinutes {
 		return nil, cliutil.UsageErrorf("--time-zone is %q; expected a UTC offset from %+d to %+d, such as -8, 5.5 or +05:30",
 			text, wire.MinTimeZoneMinutes/60, wire.MaxTimeZoneMinutes/60)
 	}

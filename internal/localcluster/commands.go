@@ -103,6 +103,9 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		fmt.Sprintf("--quota=%dB", spec.QuotaBytes),
 		fmt.Sprintf("--uplink=%dB/s", spec.UplinkBytesPerSecond),
 	}
+	if c.options.IgnoresDiskSize {
+		flags = append(flags, "--ignore-disk-size")
+	}
 	if c.options.PeerDelay > 0 && c.layout.GatewayCount == 0 {
 		flags = append(flags, "--send-delay="+c.options.PeerDelay.String())
 	}

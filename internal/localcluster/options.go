@@ -50,6 +50,8 @@ type Options struct {
 	// PeerDelay is added to each round trip between a gateway and a peer. It is not stored. Gateways apply it, because
 	// it would wake an idle peer twice for each request. The peers of StartPeers apply it themselves.
 	PeerDelay time.Duration
+	// IgnoresDiskSize lets the peers declare quotas above the size of this machine's disk.
+	IgnoresDiskSize bool
 	// SizeScale is gateway.Config.SizeScale. It is not stored.
 	SizeScale float64
 	// EditNode, if set, may change each node's Command and DataDirectory before any node starts.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/pack"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
@@ -29,7 +30,8 @@ const (
 	maxControlConnections  = 16
 )
 
-// controlFile is written with mode 0600 at each start.
+// controlFile is written with mode 0600 at each start. A peer that stops blanks it, which keeps its disk space for a
+// start on a full disk.
 type controlFile struct {
 	Version       int    `json:"version"`
 	Network       string `json:"network"`
@@ -58,6 +60,18 @@ func isSameToken(left, right string) bool {
 	return subtle.ConstantTimeCompare([]byte(left), []byte(right)) == 1
 }
 
+// maintainControl opens the control channel, with retries, and serves it until ctx ends.
+func (d *daemon) maintainControl(ctx context.Context) {
+	for isFirst := true; ; isFirst = false {
+		if err := d.serveControl(ctx); isFirst && ctx.Err() == nil {
+			d.logger.Warn("no control channel yet; 'holdfast peer status', 'set' and 'leave' cannot reach this process", "error", err)
+		}
+		if !syncutil.Sleep(ctx, controlTimeout/2) {
+			return
+		}
+	}
+}
+
 // serveControl serves until ctx ends.
 func (d *daemon) serveControl(ctx context.Context) error {
 	file := controlFile{Version: controlVersion, Network: "tcp", Address: "127.0.0.1:0", RequestToken: rand.Text(), ResponseToken: rand.Text()}
@@ -69,12 +83,15 @@ func (d *daemon) serveControl(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	file.Address = listener.Addr().String()
 	data, _ := json.Marshal(file) // Strings and integers always encode.
 	path := filepath.Join(d.directory, controlFileName)
-	_ = os.Remove(path) // WriteFile would keep an old file's mode.
-	if err := os.WriteFile(path, data, 0o600); err != nil {
+	err = pack.WriteWithReserve(d.directory, func() error { return overwriteJSON(path, data) })
+	if errors.Is(err, os.ErrPermission) && os.Remove(path) == nil { // Another user ran the peer last.
+		err = overwriteJSON(path, data)
+	}
+	if err != nil {
 		return err
 	}
 	var handlers sync.WaitGroup
@@ -94,7 +111,7 @@ func (d *daemon) serveControl(ctx context.Context) error {
 		})
 	}
 	if d.isOwnDirectory(d.directory) {
-		return os.Remove(path)
+		return overwriteJSON(path, nil)
 	}
 	return nil
 }

@@ -164,7 +164,7 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 func (e *enrollment) enrollAt(ctx context.Context, address, invitationText string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := link.Dial(ctx, address, e.newTLSConfig(), link.Options{})
+	conn, err := link.Dial(ctx, address, e.newTLSConfig(), link.Options{DialSocket: dialGateway})
 	if err != nil {
 		return err
 	}

@@ -46,12 +46,15 @@ type Config struct {
 	// 37% of read throughput, but then every gateway holds every peer. Raise it for a few gateways whose CPU is the limit.
 	// See journal/gateway-topology.md.
 	LinkCount int
+	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
+	IgnoresDiskSize bool
 }
 
 // daemon is the state that a peer's links share.
 type daemon struct {
 	directory     string
 	directoryInfo os.FileInfo
+	diskBytes     int64 // 0 if unknown or ignored
 	logger        *slog.Logger
 	store         *pack.Store
 	uplink        atomic.Pointer[link.Uplink]
@@ -81,9 +84,24 @@ func Run(ctx context.Context, config Config) error {
 	if config.DataDirectory == "" {
 		return errors.New("data directory is empty; expected a path")
 	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if !config.SharedProcess {
+		tuneRuntime()
+	}
+	for {
+		if err := runDaemon(ctx, config); !errors.Is(err, errDirectoryReturned) {
+			return err
+		}
+		config.Logger.Info("opening the data directory again", "directory", config.DataDirectory)
+		config.UpdateSettings = nil // The stored settings have the flags, and any later change.
+	}
+}
+
+// runDaemon locks and serves the files that are now at the data directory's path.
+func runDaemon(ctx context.Context, config Config) error {
 	d := &daemon{
 		directory:      config.DataDirectory,
-		logger:         cmp.Or(config.Logger, slog.Default()),
+		logger:         config.Logger,
 		bootID:         rand.Uint64(),
 		startTime:      time.Now(),
 		sendDelay:      config.SendDelay,
@@ -91,9 +109,6 @@ func Run(ctx context.Context, config Config) error {
 		saveWakeup:     make(chan struct{}, 1),
 		specWakeup:     make(chan struct{}, 1),
 		activityWakeup: make(chan struct{}, 1),
-	}
-	if !config.SharedProcess {
-		tuneRuntime()
 	}
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
 		return err
@@ -136,6 +151,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if settings.Leaving && !hasFile(d.directory, identityFileName) && pack.MeasureBytes(d.directory) == 0 {
 		return errLeft
 	}
+	storedQuotaBytes := settings.QuotaBytes
 	if config.UpdateSettings != nil {
 		config.UpdateSettings(&settings)
 	}
@@ -146,7 +162,18 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if d.directoryInfo, err = os.Stat(d.directory); err != nil {
 		return err
 	}
-	if d.store, err = pack.Open(d.directory, pack.Options{QuotaBytes: settings.QuotaBytes, Logger: d.logger}); err != nil {
+	diskBytes := getDiskBytes(d.directory)
+	if !config.IgnoresDiskSize {
+		d.diskBytes = diskBytes
+	}
+	// An unattended start must not fail for a quota that an earlier release or a larger disk allowed.
+	if err := checkQuota(settings.QuotaBytes, d.diskBytes); err != nil && config.EnrollOnly && settings.QuotaBytes != storedQuotaBytes {
+		return err
+	} else if err != nil {
+		d.logger.Warn("the quota is reduced to the disk's size", "reason", err)
+	}
+	options := pack.Options{QuotaBytes: settings.QuotaBytes, KeptFreeBytes: min(diskBytes/freeSpaceDivisor, maxKeptFreeBytes), Logger: d.logger}
+	if d.store, err = pack.Open(d.directory, options); err != nil {
 		return err
 	}
 	defer d.store.Close()
@@ -177,20 +204,19 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 		case <-serveCtx.Done():
 		}
 	})
-	workers.Go(func() {
-		if err := d.serveControl(serveCtx); err != nil && serveCtx.Err() == nil {
-			d.logger.Warn("no control channel; 'holdfast peer status', 'set' and 'leave' cannot reach this process", "error", err)
-		}
-	})
+	workers.Go(func() { d.maintainControl(serveCtx) })
+	workers.Go(func() { d.watchDirectory(serveCtx) })
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
 	err := d.serve(serveCtx, config.Invitation, invitation)
-	switch {
-	case errors.Is(context.Cause(serveCtx), errLeft):
+	switch cause := context.Cause(serveCtx); {
+	case errors.Is(cause, errLeft):
 		return errLeft
 	case ctx.Err() != nil:
 		return nil
+	case errors.Is(cause, errDirectoryReturned):
+		return errDirectoryReturned
 	}
 	return err
 }
@@ -213,7 +239,7 @@ func (d *daemon) adoptSettings(settings Settings) error {
 
 // getSpec returns what the peer declares to a gateway.
 func (d *daemon) getSpec() *wire.PeerSpec {
-	status := newStatus(*d.settings.Load(), d.enrollment.Load())
+	status := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes)
 	return &wire.PeerSpec{
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
 		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.UplinkBytesPerSecond,

@@ -48,6 +48,7 @@ func (s *session) run(ctx context.Context) error {
 		MaxRequestBytes:       maxRequestBytesPerLink,
 		Uplink:                d.uplink.Load(),
 		SendDelay:             d.sendDelay,
+		DialSocket:            dialGateway,
 	})
 	if err != nil {
 		return err

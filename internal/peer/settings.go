@@ -104,10 +104,14 @@ func (s *Settings) save(directory string) error {
 	}
 	path := filepath.Join(directory, settingsFileName)
 	data = append(data, '\n')
-	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
+	if current, err := os.ReadFile(path); err == nil && bytes.Equal(bytes.TrimRight(current, " "), data) {
 		return nil
 	}
-	return fsutil.WriteFileAtomic(path, data, 0o600)
+	err = pack.WriteWithReserve(directory, func() error { return fsutil.WriteFileAtomic(path, data, 0o600) })
+	if (pack.IsDiskFull(err) || fsutil.IsInUse(err)) && hasFile(directory, settingsFileName) {
+		return overwriteJSON(path, data)
+	}
+	return err
 }
 
 func hasFile(directory, name string) bool {

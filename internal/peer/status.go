@@ -36,7 +36,8 @@ type ReleaseProgress struct {
 	WaitReason       string `json:"wait_reason"`
 }
 
-func newStatus(settings Settings, stored *enrollment) Status {
+func newStatus(settings Settings, stored *enrollment, diskBytes int64) Status {
+	settings.QuotaBytes = capQuota(settings.QuotaBytes, diskBytes)
 	status := Status{Settings: settings, ConnectedGateways: []string{}}
 	if settings.FollowsLocalTimeZone {
 		status.TimeZoneMinutes = new(GetStandardOffsetMinutes(time.Now()))
@@ -51,7 +52,7 @@ func newStatus(settings Settings, stored *enrollment) Status {
 }
 
 func (d *daemon) getStatus() Status {
-	status, health := newStatus(*d.settings.Load(), d.enrollment.Load()), d.getHealth()
+	status, health := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes), d.getHealth()
 	status.Running, status.Serving, status.Accepting, status.UsedBytes = true, health.Serving, health.Accepting, health.UsedBytes
 	if addresses := d.linkedAddresses.Load(); addresses != nil {
 		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
@@ -81,6 +82,11 @@ func (d *daemon) getStatus() Status {
 // Control applies a change, which may be empty, to the peer of a data directory, running or not, and returns its status.
 // The error wraps ErrNotEnrolled if the directory has no peer.
 func Control(ctx context.Context, directory string, change Change) (Status, error) {
+	if change.QuotaBytes != nil {
+		if err := checkQuota(*change.QuotaBytes, getDiskBytes(directory)); err != nil {
+			return Status{}, err
+		}
+	}
 	for deadline := time.Now().Add(controlTimeout); ; {
 		status, err := callControl(ctx, directory, change)
 		if !errors.Is(err, errNoControl) {
@@ -118,7 +124,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		change.Apply(&settings)
 		err = settings.save(directory)
 	}
-	status := newStatus(settings, stored)
+	status := newStatus(settings, stored, getDiskBytes(directory))
 	status.UsedBytes = pack.MeasureBytes(directory)
 	return status, err
 }
