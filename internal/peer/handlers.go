@@ -47,6 +47,9 @@ func (d *daemon) newMux() *link.Mux {
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
 		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
 	})
+	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
+		return &wire.DamagedCopiesResponse{Generations: []byte(d.store.ListDamagedCopies(request.VolumeId))}, nil
+	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		files, err := d.store.Locate(request.FileIds)
 		return &wire.LocateResponse{Files: files}, err
