@@ -33,6 +33,7 @@ var waitUntil = livenesstest.WaitUntil
 type testCluster struct {
 	t         testing.TB
 	ctx       context.Context
+	network   livenesstest.Network
 	authority *identity.Authority
 	pool      *link.Pool
 	directory *wire.Directory
@@ -48,16 +49,21 @@ type testGateway struct {
 }
 
 func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duration) *testCluster {
+	return startClusterOn(t, livenesstest.Loopback{}, gatewayCount, heartbeatInterval)
+}
+
+func startClusterOn(t testing.TB, network livenesstest.Network, gatewayCount int, heartbeatInterval time.Duration) *testCluster {
 	c := &testCluster{
+		network:   network,
 		t:         t,
 		ctx:       livenesstest.NewContext(t),
 		authority: identity.NewAuthority(crypt.Key{1}),
 		directory: &wire.Directory{Settings: &wire.Settings{HeartbeatIntervalMs: heartbeatInterval.Milliseconds()}},
 		timeouts:  timeouts{hello: time.Minute},
 	}
-	c.pool = livenesstest.NewPool(t, c.authority)
+	c.pool = livenesstest.NewPoolOn(t, network, c.authority)
 	for range gatewayCount {
-		g := &testGateway{proxy: livenesstest.NewProxy(t)}
+		g := &testGateway{proxy: livenesstest.NewProxyOn(t, network)}
 		c.gateways = append(c.gateways, g)
 		c.directory.GatewayAddresses = append(c.directory.GatewayAddresses, g.proxy.GetAddress())
 	}
@@ -82,7 +88,7 @@ func (c *testCluster) startGateway(g *testGateway) {
 func (c *testCluster) serveGateway(g *testGateway) {
 	g.Hub = New(Config{
 		Authority:        c.authority,
-		Pool:             livenesstest.NewPool(c.t, c.authority),
+		Pool:             livenesstest.NewPoolOn(c.t, c.network, c.authority),
 		AdvertiseAddress: g.proxy.GetAddress(),
 		Logger:           slog.New(slog.DiscardHandler),
 	})
@@ -115,7 +121,7 @@ func (g *testGateway) listOtherPeer() { g.log.append(&wire.PeerPresence{PeerId: 
 
 // newPeerProxy returns a separate path to g, so that peers can be paused while servers are not.
 func (c *testCluster) newPeerProxy(g *testGateway) *livenesstest.Proxy {
-	proxy := livenesstest.NewProxy(c.t)
+	proxy := livenesstest.NewProxyOn(c.t, c.network)
 	proxy.SetBackend(g.proxy.GetAddress())
 	return proxy
 }
@@ -161,7 +167,7 @@ func (c *testCluster) newPeer(name string) *mockPeer {
 func (p *mockPeer) dial(proxy *livenesstest.Proxy) *link.Conn {
 	c := p.cluster
 	config := identity.NewPeerTLS(c.authority.GetPublicKey(), p.privateKey, p.certificate)
-	conn, err := link.Dial(c.ctx, proxy.GetAddress(), config, link.Options{Handler: p.handler})
+	conn, err := link.Dial(c.ctx, proxy.GetAddress(), config, link.Options{Handler: p.handler, DialSocket: c.network.Dial})
 	expectCode(c.t, err, link.CodeOK)
 	c.t.Cleanup(func() { _ = conn.Close() })
 	return conn

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -35,20 +36,23 @@ var routeCallers = map[string]func(*routeFixture) link.Caller{
 	"coordinator": func(f *routeFixture) link.Caller { return f.view.Route(f.peer.id) },
 }
 
-func newRouteFixture(t testing.TB) *routeFixture {
-	f := &routeFixture{testCluster: startCluster(t, 3, 10*longHeartbeat), onRead: func(int) {}, content: []byte("content")}
+func newRouteFixture(t testing.TB, network livenesstest.Network) *routeFixture {
+	f := &routeFixture{testCluster: startClusterOn(t, network, 3, 10*longHeartbeat), onRead: func(int) {}, content: []byte("content")}
 	f.peer = f.newPeer("alice")
 	f.ranked = f.rankGateways(f.peer)
 	return f
 }
 
+// runWithEachCaller uses a fake clock, because a route that a loaded machine delays is rightly treated as stalled.
 func runWithEachCaller(t *testing.T, test func(*testing.T, *routeFixture, link.Caller)) {
 	t.Parallel()
 	for name, getCaller := range routeCallers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newRouteFixture(t)
-			test(t, f, getCaller(f))
+			synctest.Test(t, func(t *testing.T) {
+				f := newRouteFixture(t, new(livenesstest.PipeNetwork))
+				test(t, f, getCaller(f))
+			})
 		})
 	}
 }
@@ -208,7 +212,7 @@ func TestRouteDoesNotRepeatCallToSlowPeer(t *testing.T) {
 func BenchmarkRoute(b *testing.B) {
 	for _, name := range []string{"direct", "relayed"} {
 		b.Run(name, func(b *testing.B) {
-			f := newRouteFixture(b)
+			f := newRouteFixture(b, livenesstest.Loopback{})
 			f.connectLinks(0, 1)
 			caller := routeCallers[name](f)
 			b.ReportAllocs()

@@ -23,6 +23,9 @@ var errPoolClosed = newTransportError("connection pool is closed: %w", net.ErrCl
 
 // Pool keeps one connection to each server that is called.
 type Pool struct {
+	// DialSocket is as in Options. It must be set before the first call.
+	DialSocket func(ctx context.Context, address string) (net.Conn, error)
+
 	config                   *tls.Config
 	idleTimeout, dialTimeout time.Duration
 	ctx                      context.Context
@@ -151,7 +154,7 @@ func (e *endpoint) startDial() (dialDone <-chan struct{}, probeTimeout <-chan ti
 func (e *endpoint) runConn() {
 	pool := e.pool
 	ctx, cancel := context.WithTimeout(pool.ctx, pool.dialTimeout)
-	conn, err := connect(ctx, e.address, pool.config, Options{IdleTimeout: pool.idleTimeout})
+	conn, err := connect(ctx, e.address, pool.config, Options{IdleTimeout: pool.idleTimeout, DialSocket: pool.DialSocket})
 	cancel()
 
 	pool.mu.Lock()

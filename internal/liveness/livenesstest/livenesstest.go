@@ -38,7 +38,13 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 
 // NewPool returns a server's pool, which is closed with the test.
 func NewPool(t testing.TB, authority *identity.Authority) *link.Pool {
+	return NewPoolOn(t, Loopback{}, authority)
+}
+
+// NewPoolOn is NewPool on a given network.
+func NewPoolOn(t testing.TB, network Network, authority *identity.Authority) *link.Pool {
 	pool := link.NewPool(authority.NewClientTLS())
+	pool.DialSocket = network.Dial
 	t.Cleanup(pool.Close)
 	return pool
 }
@@ -47,6 +53,7 @@ func NewPool(t testing.TB, authority *identity.Authority) *link.Pool {
 type Proxy struct {
 	// Gate applies to both directions of every connection.
 	Gate
+	network     Network
 	listener    net.Listener
 	mutex       sync.Mutex
 	backend     string
@@ -60,8 +67,15 @@ type Connection struct{ ToClient, ToBackend Gate }
 func NewProxy(t testing.TB) *Proxy { return NewProxyAt(t, anyLoopbackAddress) }
 
 // NewProxyAt is NewProxy on a given address.
-func NewProxyAt(t testing.TB, address string) *Proxy {
-	p := &Proxy{listener: listenOn(t, address)}
+func NewProxyAt(t testing.TB, address string) *Proxy { return startProxy(t, Loopback{}, address) }
+
+// NewProxyOn is NewProxy on a given network.
+func NewProxyOn(t testing.TB, network Network) *Proxy {
+	return startProxy(t, network, anyLoopbackAddress)
+}
+
+func startProxy(t testing.TB, network Network, address string) *Proxy {
+	p := &Proxy{network: network, listener: listenOn(t, network, address)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var waitGroup sync.WaitGroup
 	waitGroup.Go(func() {
@@ -81,8 +95,8 @@ func NewProxyAt(t testing.TB, address string) *Proxy {
 	return p
 }
 
-func listenOn(t testing.TB, address string) net.Listener {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+func listenOn(t testing.TB, network Network, address string) net.Listener {
+	listener, err := network.Listen(t.Context(), address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +137,7 @@ func (p *Proxy) relayConnection(ctx context.Context, client net.Conn) {
 	connection := new(Connection)
 	address := p.addConnection(connection)
 	defer p.removeConnection(connection)
-	backend, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	backend, err := p.network.Dial(ctx, address)
 	if err != nil {
 		_ = client.Close()
 		return
@@ -157,7 +171,7 @@ func (p *Proxy) copyBytes(ctx context.Context, gate *Gate, destination, source n
 
 // Serve runs serve on a new backend of the proxy until the returned function is called or the test ends.
 func (p *Proxy) Serve(t testing.TB, serve func(context.Context, net.Listener) error) (stop func()) {
-	listener := listenOn(t, anyLoopbackAddress)
+	listener := listenOn(t, p.network, anyLoopbackAddress)
 	p.SetBackend(listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
