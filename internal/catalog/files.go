@@ -72,9 +72,9 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 	if HasGeneration(file) {
 		return Result{File: file}
 	}
-	volumeID := command.VolumeId
-	if file.State == catalogpb.FileRecord_STATE_DELETED && t.getVolume(file.VolumeId).mayHaveCopy(file.Generation) {
-		volumeID = file.VolumeId
+	volumeID, previousGeneration := command.VolumeId, uint64(0)
+	if previous := t.getVolume(file.VolumeId); previous != nil && previous.countUnremoved(file.Generation) > 0 {
+		volumeID, previousGeneration = file.VolumeId, file.Generation
 	}
 	if t.getVolume(volumeID) == nil {
 		if result := t.createVolume(volumeID, command.PeerIds); result.Err != nil {
@@ -84,6 +84,7 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 	volume := t.editVolume(volumeID)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
+	t.assignSlots(volume, previousGeneration, command.OfflinePeerIds)
 	file = &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
 		Generation: volume.LastGeneration, SealedSize: command.SealedSize,
@@ -115,13 +116,20 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 	volume := t.getVolume(file.VolumeId)
 	var synced []uint32
+	var groups []int32
 	for _, holder := range volume.Holders {
-		if volume.CanConfirm(&holder, file.Generation) && slices.Contains(command.SyncedPlacements, holder.Placement) {
-			synced = append(synced, holder.Placement)
+		if index := slices.Index(command.SyncedPlacements, holder.Placement); index >= 0 && volume.CanConfirm(&holder, file.Generation) {
+			group := int32(index)
+			if index < len(command.SyncedGroups) {
+				group = command.SyncedGroups[index]
+			}
+			synced, groups = append(synced, holder.Placement), append(groups, group)
 		}
 	}
-	if len(synced) < wire.AcknowledgementGroups {
-		return reject(link.CodeAborted, "%d holders have synced the file; expected %d", len(synced), wire.AcknowledgementGroups)
+	// An eviction may have been committed since the leader counted the groups.
+	slices.Sort(groups)
+	if count := len(slices.Compact(groups)); count < wire.AcknowledgementGroups {
+		return reject(link.CodeAborted, "holders in %d churn groups have synced the file; expected %d", count, wire.AcknowledgementGroups)
 	}
 
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -8,25 +9,33 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
+// hasFreeSlot reports whether every present and future file of a volume has a free slot.
 func (t *shardTransaction) hasFreeSlot(volume *Volume) bool {
-	return volume.CountSlots() < int(t.meta.CopyLimit)
+	return volume.CountUnexpired() < int(t.meta.CopyLimit)
 }
 
 func (t *shardTransaction) addHolder(command *catalogpb.AddHolder) Result {
 	volume := t.getVolume(command.VolumeId)
-	switch {
-	case volume == nil:
+	if volume == nil {
 		return reject(link.CodeNotFound, "volume %016x does not exist", command.VolumeId)
-	case volume.FindPeer(command.PeerId) != nil:
+	}
+	holder, requested := volume.FindPeer(command.PeerId), seqset.Set(command.Generations)
+	reserved := cmp.Or(requested, volume.ListFiles()).Intersect(volume.ListFiles()).Subtract(t.listFullFiles(volume))
+	switch {
+	case holder != nil && (requested.IsEmpty() || command.Staged || !holder.IsWritable()):
 		return reject(link.CodeConflict, "peer %016x already holds volume %016x", command.PeerId, volume.ID)
-	case !t.hasFreeSlot(volume):
+	case requested.IsEmpty() && !t.hasFreeSlot(volume), !requested.IsEmpty() && reserved.IsEmpty():
 		return reject(link.CodeFull, "volume %016x is at the copy limit of %d", volume.ID, t.meta.CopyLimit)
 	}
-	state := HolderActive
-	if command.Staged {
-		state = HolderStaged
+	volume = t.editVolume(volume.ID)
+	if holder = volume.FindPeer(command.PeerId); holder == nil {
+		holder = volume.addHolder(command.PeerId, HolderActive)
+		if holder.Unreserved = volume.ListFiles(); command.Staged {
+			holder.State = HolderStaged
+		}
 	}
-	return Result{Placement: t.editVolume(volume.ID).addHolder(command.PeerId, state).Placement}
+	volume.giveSlots(holder, reserved)
+	return Result{Placement: holder.Placement}
 }
 
 func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result {
@@ -38,7 +47,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	var isAllowed, isRemoved, isRenumbered bool
 	switch command.Change {
 	case catalogpb.ChangeHolder_CHANGE_ACTIVATE:
-		isAllowed = holder.State == HolderStaged
+		isAllowed = holder.State == HolderStaged && !t.hasExcessSlot(volume, &holder)
 		holder.State = HolderActive
 	case catalogpb.ChangeHolder_CHANGE_FENCE:
 		// A peer is told to activate only after CHANGE_ACTIVATE, so a staged holder has no copy and never will.
@@ -50,6 +59,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		// The content of an unremoved generation may have moved to another volume since the holder expired.
 		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
 		holder.State, isRenumbered = HolderActive, true
+	case catalogpb.ChangeHolder_CHANGE_REJOIN:
+		isAllowed, isRenumbered = holder.State == HolderExpired, true
+		holder.State, holder.Unreserved = HolderActive, volume.ListFiles().Subtract(volume.ListReturningSlots(&holder))
 	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
 		// An upload may have come to rely on an active holder since the decision. An expired one receives no
 		// writes, and is dropped only after its files were verified on other holders.
@@ -114,7 +126,7 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 		return
 	}
 	holder := *current
-	stored, listed := seqset.Set(update.Stored).Intersect(holder.Missing), seqset.Set(update.Listed)
+	stored, listed := seqset.Set(update.Stored).Intersect(holder.Missing).Subtract(holder.Unreserved), seqset.Set(update.Listed)
 	for generation := range stored.All() {
 		t.meta.WrittenBytes += t.readManifestEntry(volume.ID, generation).SealedSize
 	}
@@ -124,13 +136,21 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 		evicted := seqset.Set(update.Evicted).Intersect(volume.Live)
 		holder.Missing, holder.Unremoved = holder.Missing.Union(evicted), holder.Unremoved.Union(evicted)
 	}
-	corrupt := seqset.Set(update.Corrupt).Intersect(volume.Live)
+	corrupt := seqset.Set(update.Corrupt).Intersect(volume.Live).Subtract(holder.Unreserved)
 	holder.Missing = holder.Missing.Union(seqset.Set(update.Lost).Intersect(volume.Live)).Union(corrupt)
 	holder.Corrupt = holder.Corrupt.Union(corrupt)
 	holder.Owed = holder.Owed.Subtract(seqset.Set(update.Cancelled))
-	holder.Unremoved = holder.Unremoved.Subtract(seqset.Set(update.Removed))
+	if removed := holder.Unremoved.Intersect(seqset.Set(update.Removed)); !removed.IsEmpty() {
+		holder.Unremoved = holder.Unremoved.Subtract(removed)
+		if freed := removed.Intersect(volume.ListSlots(&holder)); !freed.IsEmpty() {
+			holder.Unreserved, holder.Corrupt, holder.Fenced = holder.Unreserved.Union(freed), holder.Corrupt.Subtract(freed), true
+		}
+	}
 	if !listed.IsEmpty() {
 		holder.Unremoved = holder.Unremoved.Union(listed.Intersect(volume.ListDead()))
+	}
+	if found := holder.Unreserved.Intersect(volume.ListCopies(&holder)); !found.IsEmpty() {
+		t.editVolume(volume.ID).giveSlots(&holder, found)
 	}
 	if holder != *current {
 		*t.editVolume(volume.ID).FindPeer(update.PeerId) = holder

@@ -4,9 +4,9 @@
 // Commands are deterministic and read no clock. A Shard enforces these invariants whatever its leader proposes:
 //
 //   - Content belongs to one volume for as long as a counted holder may have a copy of it.
-//   - A volume has at most the copy limit of counted holders. With the first invariant, that bounds each file's copies.
+//   - No holder gets a slot for a write to a file that has the copy limit of slots; see slots.go.
 //   - A file is committed only with three distinct active holders that have synced it.
-//   - A generation is ordered removed from a counted holder only after it was deleted or aborted, and is never live again.
+//   - A live copy is ordered removed only while another active holder has one. A dead generation is never live again.
 //   - A copy that was ordered removed does not count again before the peer has confirmed the order.
 //
 // Load, Apply and Publish run on one goroutine. Every other method is safe for concurrent use, and the values that

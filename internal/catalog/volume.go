@@ -8,16 +8,16 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
-// HolderState says whether a holder occupies a slot and whether its data counts as copies.
+// HolderState says whether a holder occupies slots and whether its data counts as copies.
 type HolderState uint8
 
 // The values are stored on disk.
 const (
-	// HolderActive occupies a slot.
+	// HolderActive occupies slots.
 	HolderActive HolderState = 0
-	// HolderStaged occupies a slot for a transfer, and has no copies yet.
+	// HolderStaged occupies slots for a transfer, and has no copies yet.
 	HolderStaged HolderState = 1
-	// HolderExpired gave up its slot. Its copies stay on record, in case it returns.
+	// HolderExpired gave up its slots. Its copies stay on record, in case it returns.
 	HolderExpired HolderState = 2
 )
 
@@ -29,15 +29,31 @@ type Holder struct {
 	State     HolderState
 	// Dropping is set from the decision to drop the placement until the peer confirms it.
 	Dropping bool
+	// Fenced is set when the peer refuses evicted files under this placement number.
+	Fenced bool
 	// Missing is the live generations that the holder lacks.
 	Missing seqset.Set
 	// Owed is the part of Missing that are initial copies, which are delivered whatever the reachable count.
 	Owed seqset.Set
 	// Corrupt is the part of Missing that failed verification. Only a new write clears it, not the peer's inventory.
 	Corrupt seqset.Set
-	// Unremoved is the generations whose removal the peer has not confirmed: dead ones, and an expired holder's evicted
-	// copies of live ones.
+	// Unremoved is the generations whose removal the peer has not confirmed: dead ones, and evicted copies of others.
 	Unremoved seqset.Set
+	// Unreserved is the live and pending generations of which the holder has no slot, and so no copy.
+	Unreserved seqset.Set
+}
+
+// SelectReserved returns those of files of which the holder has a slot that it is not giving up.
+func (h *Holder) SelectReserved(files seqset.Set) seqset.Set {
+	if h.State == HolderExpired || h.Dropping {
+		return ""
+	}
+	return files.Subtract(h.Unreserved).Subtract(h.Unremoved)
+}
+
+// CanStore reports whether a live or pending generation has a slot for a new copy on the holder.
+func (h *Holder) CanStore(generation uint64) bool {
+	return h.IsWritable() && !h.Unreserved.Contains(generation) && !h.Unremoved.Contains(generation)
 }
 
 // IsWritable reports whether new copies may be written to the holder.
@@ -74,7 +90,7 @@ type Volume struct {
 	Inherited seqset.Set
 	// LiveBytes is the encrypted size of the live files, and FileBytes their size before encryption.
 	LiveBytes, FileBytes int64
-	// Holders are in the order in which they last took a slot, which the leader uses to enforce the copy limit.
+	// Holders are in the order in which they were added or rejoined.
 	Holders []Holder
 }
 
@@ -97,8 +113,8 @@ func (v *Volume) findHolder(matches func(*Holder) bool) *Holder {
 	return nil
 }
 
-// CountSlots returns the number of holders that count toward the copy limit.
-func (v *Volume) CountSlots() (count int) {
+// CountUnexpired returns the number of active and staged holders.
+func (v *Volume) CountUnexpired() (count int) {
 	for index := range v.Holders {
 		if v.Holders[index].State != HolderExpired {
 			count++
@@ -115,21 +131,10 @@ func (v *Volume) ListCopies(holder *Holder) seqset.Set {
 	return v.Live.Subtract(holder.Missing)
 }
 
-// ListPossibleCopies returns the live and pending generations whose content is on a holder's disk as far as the record
-// shows, including copies whose removal is unconfirmed. A dead generation may have the content of any later one.
-func (v *Volume) ListPossibleCopies(holder *Holder) seqset.Set {
-	copies := v.Live.Subtract(holder.Missing).Union(holder.Unremoved)
-	for oldest := range holder.Unremoved.Subtract(v.Live).All() {
-		copies = copies.Union(seqset.Range(oldest, v.LastGeneration+1))
-		break
-	}
-	return copies.Intersect(v.Live.Union(v.Pending))
-}
-
 // CanConfirm reports whether a holder's synced copy counts toward the acknowledgement of an upload. A holder without
 // a slot receives no writes, so it confirms only the copies on record.
 func (v *Volume) CanConfirm(holder *Holder, generation uint64) bool {
-	return holder.IsWritable() || v.Live.Contains(generation) && holder.HasFile(generation)
+	return holder.CanStore(generation) || v.Live.Contains(generation) && holder.HasFile(generation)
 }
 
 // ListDead returns the generations that were deleted or aborted.
@@ -150,22 +155,26 @@ func (v *Volume) addBytes(sealedSize, sign int64) {
 	v.FileBytes += sign * (sealedSize - chunkCount*(crypt.SealedChunkSize-crypt.ChunkSize))
 }
 
-// killGeneration makes a pending or live generation dead, and orders every holder to remove it.
+// killGeneration makes a pending or live generation dead, and orders the holders that may have it to remove it.
 func (v *Volume) killGeneration(generation uint64) {
 	dead := seqset.Of(generation)
 	v.Live, v.Pending = v.Live.Subtract(dead), v.Pending.Subtract(dead)
 	for index := range v.Holders {
 		holder := &v.Holders[index]
 		holder.clearMissing(dead)
-		holder.Unremoved = holder.Unremoved.Union(dead)
+		holder.Unremoved = holder.Unremoved.Union(dead.Subtract(holder.Unreserved))
+		holder.Unreserved = holder.Unreserved.Subtract(dead)
 	}
 }
 
-// mayHaveCopy reports whether a counted holder has yet to confirm the removal of a dead generation.
-func (v *Volume) mayHaveCopy(generation uint64) bool {
-	return v.findHolder(func(holder *Holder) bool {
-		return holder.State != HolderExpired && holder.Unremoved.Contains(generation)
-	}) != nil
+// countUnremoved counts the unexpired holders that have yet to confirm the removal of a dead generation.
+func (v *Volume) countUnremoved(generation uint64) (count int) {
+	for index := range v.Holders {
+		if holder := &v.Holders[index]; holder.State != HolderExpired && holder.Unremoved.Contains(generation) {
+			count++
+		}
+	}
+	return count
 }
 
 func (v *Volume) clone() *Volume {
@@ -183,9 +192,9 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 	}
 	for index, holder := range v.Holders {
 		record.Holders[index] = &catalogpb.HolderRecord{
-			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping,
+			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: []byte(holder.Missing), Owed: []byte(holder.Owed),
-			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved),
+			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved), Unreserved: []byte(holder.Unreserved),
 		}
 	}
 	return record
@@ -200,9 +209,9 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 	}
 	for index, holder := range record.Holders {
 		volume.Holders[index] = Holder{
-			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping,
+			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: seqset.Set(holder.Missing), Owed: seqset.Set(holder.Owed),
-			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved),
+			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved), Unreserved: seqset.Set(holder.Unreserved),
 		}
 	}
 	return volume

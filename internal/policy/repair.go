@@ -42,7 +42,9 @@ type Volume struct {
 	Holders []PeerIndex
 	// PartialHolders occupy a slot but lack those files. A transfer to one needs no new slot.
 	PartialHolders []PeerIndex
-	// UnwritableHolders are the PartialHolders that cannot be a destination now.
+	// OtherHolders have only other files. A transfer to one needs a slot, but adds no holder to the volume.
+	OtherHolders []PeerIndex
+	// UnwritableHolders are the PartialHolders and OtherHolders that cannot be a destination now.
 	UnwritableHolders []PeerIndex
 	// BelowFloorSince is the time, on the clock of Observe, at which the reachable count fell below Floor.
 	BelowFloorSince time.Duration
@@ -164,7 +166,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 	if reachableCount == 0 || reachableCount >= settings.Floor {
 		return repair, false
 	}
-	// The last spare slot is reserved for the last reachable copy and for an expired holder that returns.
+	// The last spare slot is spent only when one copy is reachable.
 	usedSpares, usableSpares := population.countSlots(volume)-settings.Target, settings.Spare
 	if reachableCount > 1 {
 		usableSpares = max(usableSpares-1, 0)
@@ -227,13 +229,17 @@ func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex 
 	s.gap = &gap
 	required := diversity{group: p.set.findMissingDiversity(population).group}
 	for {
-		if partialHolder, exists := p.selectPartialHolder(volume, required); exists {
+		if partialHolder, exists := p.selectPartialHolder(volume, volume.PartialHolders, required); exists {
 			return partialHolder
 		}
 		if hasFreeSlot {
+			if otherHolder, exists := p.selectPartialHolder(volume, volume.OtherHolders, required); exists {
+				return otherHolder
+			}
 			s.required = required
 			s.isEligible = func(index PeerIndex) bool {
-				return p.budgets[index].incomingCount < maxPeerTransfers && !slices.Contains(volume.PartialHolders, index)
+				return p.budgets[index].incomingCount < maxPeerTransfers &&
+					!slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
 			}
 			if p.findCandidate(&s, sampleCount) {
 				return s.best
@@ -246,12 +252,12 @@ func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex 
 	}
 }
 
-// selectPartialHolder returns whether an accepting online partial holder adds the required diversity, and the best
+// selectPartialHolder returns whether an accepting online one of holders adds the required diversity, and the best
 // such holder that is within its budget, or noPeer.
-func (p *Planner) selectPartialHolder(volume *Volume, required diversity) (best PeerIndex, exists bool) {
+func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, required diversity) (best PeerIndex, exists bool) {
 	population := p.population
 	best, bestCost := noPeer, float32(math.Inf(1))
-	for _, holder := range volume.PartialHolders {
+	for _, holder := range holders {
 		profile := &population.profiles[holder]
 		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
 			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {

@@ -39,6 +39,8 @@ type Peer struct {
 	Distrusted bool
 	// BootID, ConnectionID and InventoryVersion change when the contents of the peer's disk may have.
 	BootID, ConnectionID, InventoryVersion uint64
+	// AbsenceVersion changes when a peer that is not online may have been connected without being observed.
+	AbsenceVersion uint64
 }
 
 // IsOnline reports whether a gateway has the peer connected and serving.
@@ -138,7 +140,7 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 			r.refreshAll()
 		}
 		for peerID := range changedPeers.Take() {
-			r.refresh(peerID)
+			r.refresh(peerID, true)
 		}
 		if time.Since(lastScan) >= scanInterval {
 			lastScan = time.Now()
@@ -176,7 +178,7 @@ func (r *Roster) AddPeer(peerID uint64) policy.PeerIndex {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.refresh(peerID)
+	r.refresh(peerID, false)
 	return r.table.indexes[peerID]
 }
 
@@ -247,12 +249,12 @@ func (r *Roster) refreshAll() {
 		r.putPeer(peerID, nil)
 	}
 	for _, peer := range r.table.Peers {
-		r.refresh(peer.ID)
+		r.refresh(peer.ID, peer.State == policy.StateExpired)
 	}
 }
 
-// refresh reads one peer's presence from the source.
-func (r *Roster) refresh(peerID uint64) {
+// refresh reads one peer's presence from the source. mayHaveVisited means that a whole connection may have been missed.
+func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	state, report := r.source.GetPeer(peerID)
 	peer, observed := r.putPeer(peerID, report.GetSpec()), policy.Unknown
 	peer.Distrusted = r.distrustCounts[peerID] > 0
@@ -266,6 +268,9 @@ func (r *Roster) refresh(peerID uint64) {
 	case presence.Offline:
 		observed = policy.Offline
 	case presence.Unknown:
+	}
+	if mayHaveVisited && observed != policy.Online {
+		peer.AbsenceVersion++
 	}
 	r.table.Population.Observe(peer.Index, observed, r.table.Now)
 	r.publish(peer)

@@ -13,5 +13,5 @@ func (r *Roster) addDistrust(peerID uint64, delta int) {
 	if r.distrustCounts[peerID] += delta; r.distrustCounts[peerID] == 0 {
 		delete(r.distrustCounts, peerID)
 	}
-	r.refresh(peerID)
+	r.refresh(peerID, false)
 }

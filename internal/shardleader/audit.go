@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -24,8 +23,6 @@ const (
 	// distrustHeartbeats is the number of heartbeat intervals for which a peer must stay online while it fails.
 	// A peer that is merely suspended goes offline sooner.
 	distrustHeartbeats = 4
-	// claimSampleSize is the number of files that are read back before a peer's claim to a volume's files is recorded.
-	claimSampleSize = 4
 	// readProbeTimeout leaves a sleeping disk the time to spin up.
 	readProbeTimeout = 20 * time.Second
 )
@@ -193,13 +190,4 @@ func (l *Leader) sampleFiles(files seqset.Set, count int) seqset.Set {
 	generations := slices.Collect(files.All())
 	l.random.Shuffle(len(generations), func(i, j int) { generations[i], generations[j] = generations[j], generations[i] })
 	return seqset.Of(generations[:min(count, len(generations))]...)
-}
-
-// verifyClaim reads back a sample of the live files that a peer lists although the catalog does not.
-func (l *Leader) verifyClaim(ctx context.Context, volume *catalog.Volume, peerID uint64, listed seqset.Set) error {
-	job := &copyJob{volumeID: volume.ID, files: l.sampleFiles(listed.Intersect(volume.Live), claimSampleSize), sourcePeerIDs: []uint64{peerID}}
-	if err := l.runCopyJob(ctx, job); err != nil {
-		return fmt.Errorf("peer %016x lists files that it did not return: %w", peerID, err)
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -20,7 +21,12 @@ const (
 	maxExpiredHolders = 32
 	// discardTimeout bounds the order to discard a fenced transfer, which the peer does by itself later.
 	discardTimeout = 2 * time.Second
+	// trimInventoryTimeout bounds the time for which an eviction waits for the holders' inventories, which show empty slots.
+	trimInventoryTimeout = time.Second
 )
+
+// errOrderFailed marks the failure of a peer, as opposed to one of the catalog.
+var errOrderFailed = errors.New("the order failed")
 
 // cleanupStep is what one holder needs.
 type cleanupStep struct {
@@ -32,18 +38,21 @@ type cleanupStep struct {
 type cleanupPlan struct {
 	// orders carry out what the catalog has already decided.
 	orders []cleanupStep
-	// emptyHolders may be dropped, and the rejoining placements need a slot or a drop.
+	// emptyHolders may be dropped.
 	emptyHolders []*catalog.Holder
-	rejoining    []uint32
+	// excess is the files that have more slots than the copy limit.
+	excess seqset.Set
 }
 
-func (p cleanupPlan) hasDecisions() bool { return len(p.emptyHolders)+len(p.rejoining) > 0 }
-func (p cleanupPlan) isEmpty() bool      { return len(p.orders) == 0 && !p.hasDecisions() }
+func (p cleanupPlan) isEmpty() bool {
+	return len(p.orders)+len(p.emptyHolders) == 0 && p.excess.IsEmpty()
+}
 
 func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 	volume := state.volume
 	isTransferring := state.work != nil && state.work.transfer.isRunning()
-	hasTooManyHolders := len(volume.Holders)-volume.CountSlots() > maxExpiredHolders
+	hasTooManyHolders := len(volume.Holders)-volume.CountUnexpired() > maxExpiredHolders
+	plan.excess = state.excess
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		peer := m.peers[holder.PeerID]
@@ -52,10 +61,8 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			if !isTransferring {
 				plan.orders = append(plan.orders, cleanupStep{m.fenceTransfer, holder})
 			}
-		case m.getAssessedClass(holder).includes(classExpirable):
-			if volume.CountSlots()+countRejoining(volume, m.getAssessedClass) > m.Settings.GetCopyLimit() {
-				plan.orders = append(plan.orders, cleanupStep{m.expireHolder, holder})
-			}
+		case m.mayHaveReturned(holder, &peer.Peer) && (m.isUpgraded || !peer.IsOnline()):
+			plan.orders = append(plan.orders, cleanupStep{m.rejoinHolder, holder})
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
 				plan.orders, hasTooManyHolders = append(plan.orders, cleanupStep{m.forgetHolder, holder}), false
@@ -64,15 +71,9 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
 		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
-		case state.rejoinInventory != nil && !state.rejoinInventory.listUnrecordedFiles(volume, holder).IsEmpty():
-			plan.orders = append(plan.orders, m.planInventory(state.rejoinInventory, holder))
 		}
-		switch {
-		case !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring:
-		case isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty():
+		if holder.HasCopies() && peer.IsOnline() && peer.isInventoried && !isTransferring && isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() {
 			plan.emptyHolders = append(plan.emptyHolders, holder)
-		case holder.State == catalog.HolderExpired:
-			plan.rejoining = append(plan.rejoining, holder.Placement)
 		}
 	}
 	return plan
@@ -94,18 +95,37 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 		}
 		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
-	if plan.hasDecisions() {
-		if work.blockedVersion != 0 && work.blockedVersion != volume.Version {
-			work.cleanup.retryTime = time.Time{}
-		}
-		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
-			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.rejoinHolders(ctx, volume.ID, plan.rejoining))
-		}, func(err error) {
-			if work.blockedVersion = 0; errors.Is(err, errHolderNeeded) {
-				work.blockedVersion = volume.Version
-			}
-		})
+	if len(plan.emptyHolders) > 0 {
+		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error { return m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders) }, nil)
 	}
+	m.startTrim(ctx, state, plan.excess)
+}
+
+// startTrim starts the evictions that end a volume's excess.
+func (m *maintenance) startTrim(ctx context.Context, state *volumeState, excess seqset.Set) {
+	volume, work := state.volume, state.work
+	if excess.IsEmpty() {
+		work.excessTime = time.Time{}
+		return
+	}
+	if work.excessTime.IsZero() {
+		work.excessTime = time.Now()
+	}
+	if time.Since(work.excessTime) < trimInventoryTimeout && slices.ContainsFunc(volume.Holders, func(holder catalog.Holder) bool {
+		peer := m.peers[holder.PeerID]
+		return peer.IsOnline() && !peer.isInventoried
+	}) {
+		return
+	}
+	if work.blockedVersion != 0 && work.blockedVersion != volume.Version {
+		work.trim.resetBackoff()
+	}
+	job := &trimJob{Leader: m.Leader, volumeID: volume.ID, files: excess, slotCount: m.Settings.GetCopyLimit()}
+	m.startTask(ctx, taskTrim, &work.trim, job.run, func(err error) {
+		if work.blockedVersion = 0; errors.Is(err, errNoSurplusCopy) {
+			work.blockedVersion = volume.Version
+		}
+	})
 }
 
 // dropOneEmptyHolder stops when the volume changes, because a drop is valid for one version of it.
@@ -167,14 +187,14 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 		return l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID})
 	}
 	if err != nil {
-		return fmt.Errorf("drop volume %016x on peer %016x: %w", volume.ID, holder.PeerID, err)
+		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
 	}
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 
 // removeFiles orders a holder to remove its dead generations or, when it has none, its evicted copies.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	dead := holder.Unremoved.Subtract(volume.Live)
+	dead := holder.Unremoved.Subtract(volume.ListFiles())
 	files, generations, err := l.readManifest(volume.ID, cmp.Or(dead, holder.Unremoved), maxRemovalFiles, unlimitedBytes)
 	if err != nil {
 		return err
@@ -183,7 +203,7 @@ func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder
 	defer cancel()
 	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: dead.IsEmpty(), Placement: holder.Placement}
 	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), request); err != nil {
-		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w", len(files), volume.ID, holder.PeerID, err)
+		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)
 	}
 	return l.updateHolder(ctx, &catalogpb.CopyUpdate{
 		VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(generations),
@@ -204,4 +224,20 @@ func (l *Leader) dropEmptyHolder(ctx context.Context, volume *catalog.Volume, ho
 		return err
 	}
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+}
+
+// verifyElsewhere reads and verifies files on the online, active holders other than the given one.
+func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, excluded *catalog.Holder, files seqset.Set) error {
+	if files.IsEmpty() {
+		return nil
+	}
+	job := &copyJob{volumeID: volume.ID, files: files}
+	for _, holder := range volume.Holders {
+		if l.getClass(&holder).includes(classReliable) && holder.PeerID != excluded.PeerID {
+			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
+		}
+	}
+	err := l.runCopyJob(ctx, job)
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
+	return err
 }

@@ -74,7 +74,7 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			return firstFailure
 		}
 		if job.destination.PeerID != 0 {
-			if remaining = l.selectWritableFiles(volume, job.destination.PeerID, remaining); remaining.IsEmpty() {
+			if remaining = l.selectWritableFiles(volume, job.destination.Placement, remaining); remaining.IsEmpty() {
 				return cmp.Or(firstFailure, l.newLimitError(volume.ID))
 			}
 		}

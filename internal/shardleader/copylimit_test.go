@@ -170,7 +170,7 @@ func TestPolicyIsNotOfferedUnwritableSlot(t *testing.T) {
 		m := s.leader.Load().maintenance
 		s.require(m.inspectState(s.t.Context(), func() {
 			m.plan(func(table *roster.Table) {
-				actual, expected := m.describeVolume(table, m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
+				actual, expected := m.describeVolume(m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
 				if len(actual) != 1 || actual[0] != expected {
 					s.t.Errorf("UnwritableHolders is %v; expected only %d", actual, expected)
 				}

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
 		m.queueInventory(state)
 		m.markVolumesDirty(state)
-	} else if previous.Distrusted != peer.Distrusted {
+	} else if previous.Distrusted != peer.Distrusted || !peer.IsOnline() {
 		m.markVolumesDirty(state)
 	}
 }
@@ -64,6 +65,7 @@ func (m *maintenance) markVolumesDirty(peer *peerState) {
 		if volume.work != nil {
 			// The change may be what a failed cleanup was waiting for.
 			volume.work.cleanup.retryTime = time.Time{}
+			volume.work.trim.resetBackoff()
 			for _, slot := range volume.work.orders {
 				slot.retryTime = time.Time{}
 			}
@@ -120,7 +122,7 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 	// Only a copy that was on record before the peer answered can be called lost.
 	volumes := make(map[uint64]*catalog.Volume, len(volumeIDs))
 	for _, volumeID := range volumeIDs {
-		volumes[volumeID] = l.Shard.GetVolume(volumeID)
+		volumes[volumeID] = l.getVolume(volumeID)
 	}
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
@@ -140,52 +142,52 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 			}
 		}
 	}
-	var updates, claims []*catalogpb.CopyUpdate
+	var losses, claims []*catalogpb.CopyUpdate
 	for _, volume := range volumes {
-		update := compareInventory(volume, peerID, listed[volume.ID])
-		if !seqset.Set(update.GetListed()).Intersect(volume.Live).IsEmpty() {
-			claims = append(claims, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: update.Placement, Listed: update.Listed})
-			update.Listed = nil
+		placement, lost, claimed := compareInventory(volume, peerID, listed[volume.ID])
+		if !lost.IsEmpty() {
+			losses = append(losses, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: placement, Lost: []byte(lost)})
 		}
-		if len(update.GetListed())+len(update.GetLost()) > 0 {
-			updates = append(updates, update)
+		if !claimed.IsEmpty() {
+			claims = append(claims, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: placement, Listed: []byte(claimed)})
 		}
 	}
-	for batch := range slices.Chunk(updates, maxUpdatesPerCommand) {
+	for batch := range slices.Chunk(losses, maxUpdatesPerCommand) {
 		if err := l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
 			return err
 		}
 	}
-	// A peer is believed about a loss, but not about a copy. Its first false claim ends the work that it can cause.
+	return errors.Join(l.removeDeadCopies(ctx, peerID, volumes, listed), l.recordClaims(ctx, claims))
+}
+
+// compareInventory returns the copies on record that a peer did not list, and the live files that only the peer lists.
+func compareInventory(volume *catalog.Volume, peerID uint64, listed seqset.Set) (placement uint32, lost, claimed seqset.Set) {
+	holder := volume.FindPeer(peerID)
+	switch {
+	case holder == nil:
+		return 0, "", listed.Intersect(volume.Live)
+	case !holder.HasCopies():
+		return 0, "", ""
+	}
+	return holder.Placement, volume.ListCopies(holder).Subtract(listed), listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
+}
+
+// recordClaims records the listed files that a peer returns intact. A peer is believed about a loss, but not about a
+// copy. Its first false claim ends the work that it can cause.
+func (l *Leader) recordClaims(ctx context.Context, claims []*catalogpb.CopyUpdate) error {
 	for _, claim := range claims {
-		if err := l.verifyClaim(ctx, volumes[claim.VolumeId], peerID, seqset.Set(claim.Listed)); err != nil {
-			return err
+		job := &copyJob{volumeID: claim.VolumeId, files: seqset.Set(claim.Listed), sourcePeerIDs: []uint64{claim.PeerId}}
+		readErr := l.runCopyJob(ctx, job)
+		if claim.Listed = []byte(job.copied); len(claim.Listed) > 0 {
+			if err := l.updateHolder(ctx, claim); err != nil {
+				return err
+			}
 		}
-		if err := l.updateHolder(ctx, claim); err != nil {
-			return err
+		if readErr != nil {
+			return fmt.Errorf("peer %016x lists files that it did not return: %w", claim.PeerId, readErr)
 		}
 	}
 	return nil
-}
-
-// compareInventory returns the update that makes the catalog agree with what a peer listed, or nil.
-// Generations that the catalog has never issued are left alone.
-func compareInventory(volume *catalog.Volume, peerID uint64, listed seqset.Set) *catalogpb.CopyUpdate {
-	update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID}
-	unexpected := listed.Intersect(volume.Live.Union(volume.ListDead()))
-	if holder := volume.FindPeer(peerID); holder != nil {
-		if !holder.HasCopies() {
-			return nil
-		}
-		expected := volume.ListCopies(holder)
-		unexpected = unexpected.Subtract(expected).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-		update.Placement, update.Lost = holder.Placement, []byte(expected.Subtract(listed))
-	}
-	update.Listed = []byte(unexpected)
-	if len(update.Listed)+len(update.Lost) == 0 {
-		return nil
-	}
-	return update
 }
 
 // ReportCopies records copies that gateways wrote after a commit, or failed to read.

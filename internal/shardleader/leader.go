@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -76,8 +77,10 @@ type Leader struct {
 	growSemaphore chan struct{}
 	maintenance   *maintenance
 	status        atomic.Pointer[wire.ShardStatus]
-	// rejoinInventories maps the ID of each volume with a rejoining holder to its *rejoinInventory.
-	rejoinInventories sync.Map
+	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
+	absentPeers sync.Map
+	// replacements merges the evictions that uploads of one file wait for.
+	replacements singleflight.Group
 
 	mutex   sync.Mutex
 	planner *policy.Planner

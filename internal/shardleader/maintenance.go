@@ -31,20 +31,21 @@ const (
 // volumeState is what maintenance knows about a volume.
 type volumeState struct {
 	volume *catalog.Volume
-	// assessed is the version that reachable and counted describe.
+	// assessed is the version that reachable, counted and excess describe.
 	assessed           *catalog.Volume
 	reachable, counted coverage
+	excess             seqset.Set
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
-	// rejoinInventory is nil while no holder is rejoining.
-	rejoinInventory *rejoinInventory
 }
 
 // volumeWork is the state of a volume that has, or may need, a task.
 type volumeWork struct {
-	cleanup, transfer taskSlot
-	// blockedVersion is the version of the volume for which the last cleanup returned errHolderNeeded, or 0.
+	cleanup, trim, transfer taskSlot
+	// blockedVersion is the version of the volume for which the last trim returned errNoSurplusCopy, or 0.
 	blockedVersion uint64
+	// excessTime is when the volume's excess was noticed, or zero without one.
+	excessTime time.Time
 	// orders is keyed by placement number.
 	orders map[uint32]*taskSlot
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
@@ -79,6 +80,8 @@ type maintenance struct {
 	nextRepairRun time.Time
 	// onlineCount is the number of online peers at the last call of applyChanges.
 	onlineCount int
+	// isUpgraded reports that the commands of catalog version 2 may be proposed.
+	isUpgraded bool
 
 	volumes map[uint64]*volumeState
 	// volumeList holds the same volumes in a stable order, and peerList the same peers.
@@ -111,8 +114,19 @@ func newMaintenance(leader *Leader) *maintenance {
 	for _, volume := range volumes {
 		m.putVolume(volume)
 	}
+	m.noteUpgrade()
 	m.applyChanges()
 	return m
+}
+
+// noteUpgrade resumes the work that waited for catalog version 2.
+func (m *maintenance) noteUpgrade() {
+	if !m.isUpgraded && m.HasCatalogVersion(wire.CatalogVersion2) {
+		m.isUpgraded = true
+		for _, state := range m.volumes {
+			m.dirty[state] = struct{}{}
+		}
+	}
 }
 
 func (m *maintenance) run(ctx context.Context) {
@@ -136,6 +150,7 @@ func (m *maintenance) run(ctx context.Context) {
 			m.startInventories(ctx)
 			m.startVolumeTasks(ctx)
 		case <-sweepTicker.C:
+			m.noteUpgrade()
 			m.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
 			m.queuePeriodicInventories()
 			m.startAudits(ctx)
@@ -190,9 +205,12 @@ func (m *maintenance) putVolume(volume *catalog.Volume) {
 		}
 	}
 	for _, holder := range volume.Holders {
-		if state.volume.FindPeer(holder.PeerID) == nil {
+		if previous := state.volume.FindPeer(holder.PeerID); previous == nil {
 			peer := m.getPeer(holder.PeerID)
 			peer.volumes = append(peer.volumes, state)
+		} else if previous.Placement != holder.Placement {
+			// Updates that name the previous placement are ignored.
+			m.queueInventory(m.getPeer(holder.PeerID))
 		}
 	}
 	state.volume = volume
@@ -211,8 +229,8 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	state.assessed = volume
 	state.reachable = countCopies(volume, m.getAssessedClass, classReachable)
 	state.counted = countCopies(volume, m.getAssessedClass, classCounted)
+	state.excess = m.listExcess(volume)
 	m.totals.add(state, 1)
-	m.updateRejoinInventory(state)
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary.
 	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
@@ -275,7 +293,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
 		}
-		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.transfer.isRunning() {
+		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.transfer.isRunning() {
 			state.work = nil
 			delete(m.working, state)
 		}

@@ -182,8 +182,7 @@ func (m *maintenance) planCopy(state *volumeState, holders []remainingHolder, ex
 	var indexes []policy.PeerIndex
 	for _, holder := range holders {
 		indexes = append(indexes, holder.peer.Index)
-		files := expected.listUseful(holder.group).Intersect(readable).Intersect(holder.Missing).Subtract(holder.Owed)
-		files = m.selectWritableFiles(volume, holder.PeerID, files)
+		files := expected.listUseful(holder.group).Intersect(readable).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(holder.Owed)
 		if holder.peer.IsOnline() && holder.peer.Accepting && files.Count() > job.files.Count() {
 			job.files, job.destination = files, *holder.Holder
 		}

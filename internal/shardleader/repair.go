@@ -101,7 +101,7 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 				state.work.belowFloorSince = table.Now
 			}
 			if table.Now >= state.work.waitUntil {
-				volumes = append(volumes, m.describeVolume(table, state))
+				volumes = append(volumes, m.describeVolume(state))
 			}
 		}
 		for _, transfer := range m.planner.PlanRepairs(volumes) {
@@ -116,37 +116,48 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 	m.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))
 }
 
-// listReceivableFiles returns the files that a holder lacks and that a repair may write to it now.
-func (m *maintenance) listReceivableFiles(table *roster.Table, state *volumeState, holder *catalog.Holder) seqset.Set {
-	if !holder.IsWritable() || time.Now().Before(state.work.failedDestinations[holder.PeerID]) {
+// listFilesWithFreeSlot returns the live files that have a free slot, or one that expireHolders would free.
+func (m *maintenance) listFilesWithFreeSlot(volume *catalog.Volume) seqset.Set {
+	return volume.Live.Subtract(volume.ListExcess(m.Settings.GetCopyLimit()-1, func(holder *catalog.Holder) seqset.Set {
+		if m.getAssessedClass(holder).includes(classExpirable) {
+			return ""
+		}
+		return volume.ListSlots(holder)
+	}))
+}
+
+// listReceivableFiles returns the files that a holder lacks, and of which it has or can get a slot for a write.
+func (m *maintenance) listReceivableFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
+	if !holder.IsWritable() {
 		return ""
 	}
-	return holder.Missing.Subtract(m.listUnwritableFiles(table, state.volume, holder.PeerID))
+	files := holder.SelectReserved(holder.Missing).Subtract(m.listExcess(volume))
+	if !holder.Unreserved.IsEmpty() {
+		files = files.Union(holder.Unreserved.Intersect(m.listFilesWithFreeSlot(volume)))
+	}
+	return files
+}
+
+func (w *volumeWork) isFailedDestination(peerID uint64) bool {
+	return time.Now().Before(w.failedDestinations[peerID])
 }
 
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.
-func (m *maintenance) listRepairableFiles(table *roster.Table, state *volumeState) (files seqset.Set) {
-	countedHolderCount := 0
-	for index := range state.volume.Holders {
+func (m *maintenance) listRepairableFiles(state *volumeState) seqset.Set {
+	files := m.listFilesWithFreeSlot(state.volume)
+	for index := 0; index < len(state.volume.Holders) && files != state.volume.Live; index++ {
 		holder := &state.volume.Holders[index]
-		class := m.getAssessedClass(holder)
-		if class.includes(classCounted) {
-			countedHolderCount++
+		if m.getAssessedClass(holder).includes(classReachable) && m.peers[holder.PeerID].Accepting && !state.work.isFailedDestination(holder.PeerID) {
+			files = files.Union(m.listReceivableFiles(state.volume, holder))
 		}
-		if class.includes(classReachable) && m.peers[holder.PeerID].Accepting && !holder.Missing.IsEmpty() {
-			files = files.Union(m.listReceivableFiles(table, state, holder))
-		}
-	}
-	if countedHolderCount < m.Settings.GetCopyLimit() {
-		return state.work.belowFloor
 	}
 	return files.Intersect(state.work.belowFloor)
 }
 
 // describeVolume presents a volume to the policy as its least-replicated file. Files without a destination come last,
 // so that they do not keep the others from being repaired.
-func (m *maintenance) describeVolume(table *roster.Table, state *volumeState) policy.Volume {
-	volume, files := state.volume, cmp.Or(m.listRepairableFiles(table, state), state.work.belowFloor)
+func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
+	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
 	result := policy.Volume{
 		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
 		Bytes: estimateBytes(volume, state.work.belowFloor),
@@ -164,8 +175,12 @@ func (m *maintenance) describeVolume(table *roster.Table, state *volumeState) po
 			result.Holders = append(result.Holders, peer.Index)
 			continue
 		}
-		result.PartialHolders = append(result.PartialHolders, peer.Index)
-		if !m.listReceivableFiles(table, state, &holder).Contains(weakest) {
+		if volume.ListSlots(&holder).Contains(weakest) {
+			result.PartialHolders = append(result.PartialHolders, peer.Index)
+		} else {
+			result.OtherHolders = append(result.OtherHolders, peer.Index)
+		}
+		if state.work.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(weakest) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
@@ -182,7 +197,7 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 		if !holder.IsWritable() || work.cleanup.isRunning() && holder.Missing == volume.Live {
 			return false
 		}
-		job.files, job.destination = job.files.Intersect(holder.Missing), *holder
+		job.files, job.destination = job.files.Intersect(m.listReceivableFiles(volume, holder)), *holder
 	}
 	others := slices.DeleteFunc(m.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
@@ -207,9 +222,8 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 // A crash after it leaves an active holder without files on record, which its inventory completes or which is dropped.
 func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
-	if isStaged {
-		command := &catalogpb.AddHolder{VolumeId: job.volumeID, PeerId: job.destination.PeerID, Staged: true}
-		if job.destination.Placement, err = l.addHolder(ctx, command, job.files); err != nil {
+	if isStaged || !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
+		if job.destination.Placement, err = l.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged); err != nil {
 			return err
 		}
 	}
@@ -233,9 +247,9 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
 	defer cancel()
-	volume := l.Shard.GetVolume(job.volumeID)
+	volume := l.getVolume(job.volumeID)
 	// A holder may have rejoined during the transfer, and a peer activates all staged files or none.
-	if l.selectWritableFiles(volume, job.destination.PeerID, job.copied) != job.copied {
+	if l.selectWritableFiles(volume, job.destination.Placement, job.copied) != job.copied {
 		return l.newLimitError(volume.ID)
 	}
 	if err := l.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {

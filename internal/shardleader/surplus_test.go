@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/roster"
-	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
 func TestSurplusCopyIsDroppedWhileAnotherFileHasOnlyRejoiningCopies(t *testing.T) {
@@ -48,24 +46,6 @@ func TestNeededRejoiningHoldersReplaceEmptyOnes(t *testing.T) {
 		if rejoining := s.listHolders(file, catalog.HolderExpired); len(rejoining) > 0 {
 			s.t.Fatalf("peers %v have no slot; expected them to take those of the empty holders %v", rejoining, emptied)
 		}
-	})
-}
-
-func TestHolderThatAddsGroupTakesReservedSlot(t *testing.T) {
-	runSimulation(t, layout{6, 3, 3, 1}, func(s *simulation) {
-		// Peers 1 and 4 are in one churn group, as are 2 and 5, and 3 and 6.
-		live := seqset.Of(1)
-		volume := &catalog.Volume{Live: live, Holders: []catalog.Holder{
-			{PeerID: 1}, {PeerID: 5, Missing: live}, {PeerID: 6, Missing: live},
-			{PeerID: 2, State: catalog.HolderExpired}, {PeerID: 3, State: catalog.HolderExpired}, {PeerID: 4, State: catalog.HolderExpired},
-		}}
-		s.roster.Read(func(table *roster.Table) {
-			for peerID, expected := range map[uint64]bool{2: false, 3: false, 4: true} {
-				if actual := s.leader.Load().isSlotReserved(table, volume, volume.FindPeer(peerID)); actual != expected {
-					s.t.Errorf("isSlotReserved for peer %d is %v; expected %v", peerID, actual, expected)
-				}
-			}
-		})
 	})
 }
 

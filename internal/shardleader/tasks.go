@@ -21,6 +21,7 @@ type taskKind int
 const (
 	taskOrder taskKind = iota
 	taskCleanup
+	taskTrim
 	taskCompletion
 	// The planner's budgets limit repair before this package's limit does.
 	taskRepair
@@ -35,10 +36,10 @@ const (
 
 var (
 	taskLimits = [taskKindCount]int{
-		taskOrder: 512, taskCleanup: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4, taskFollowUpAudit: 16, taskAbort: 1,
-		taskRelease: 16, taskReleasePoll: 64,
+		taskOrder: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
+		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64,
 	}
-	taskNames = [taskKindCount]string{"order", "cleanup", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
+	taskNames = [taskKindCount]string{"order", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
 )
 
 // taskSlot lets one task run at a time, and delays the next one after failures.
@@ -46,7 +47,12 @@ type taskSlot struct {
 	cancel       context.CancelFunc
 	failureCount int
 	retryTime    time.Time
+	// isReset reports that resetBackoff was called since the last task started.
+	isReset bool
 }
+
+// resetBackoff lets the next task start at once, even if the running one fails.
+func (s *taskSlot) resetBackoff() { s.retryTime, s.failureCount, s.isReset = time.Time{}, 0, true }
 
 func (s *taskSlot) isRunning() bool { return s.cancel != nil }
 
@@ -67,7 +73,7 @@ func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSl
 		return false
 	}
 	taskContext, cancel := context.WithCancel(ctx)
-	slot.cancel = cancel
+	slot.cancel, slot.isReset = cancel, false
 	m.taskCounts[kind]++
 	m.tasks.Go(func() {
 		defer cancel()
@@ -79,7 +85,7 @@ func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSl
 		event := func() {
 			slot.cancel = nil
 			m.taskCounts[kind]--
-			if hasFailed {
+			if hasFailed && !slot.isReset {
 				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
 				slot.failureCount++
 			} else {

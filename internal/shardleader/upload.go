@@ -69,10 +69,16 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*c
 		return preparedWrite{}, err
 	}
 	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id}
-	if l.hasRejoiningCopy(file) {
-		command.VolumeId = file.VolumeId
-	} else if l.Shard.GetVolume(volume.id) == nil {
+	if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = volume.peerIDs
+	}
+	// Deleted content may return to its volume, whose holders need not be online.
+	if file.State == catalogpb.FileRecord_STATE_DELETED && l.HasCatalogVersion(wire.CatalogVersion2) {
+		for _, holder := range l.getVolume(file.VolumeId).Holders {
+			if !l.getClass(&holder).includes(classReliable) {
+				command.OfflinePeerIds = append(command.OfflinePeerIds, holder.PeerID)
+			}
+		}
 	}
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
@@ -93,6 +99,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "volume %016x does not exist", request.VolumeId)
 	}
 	var factors []policy.Factors
+	commit := &catalogpb.CommitUpload{FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference}
 	var onlinePlacements, offlinePlacements []uint32
 	l.plan(func(table *roster.Table) {
 		l.releaseVolume(volume.ID, request.FileId)
@@ -102,6 +109,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 			case !volume.CanConfirm(&holder, request.Generation) || peer.Index < 0:
 			case slices.Contains(request.Placements, holder.Placement):
 				factors = append(factors, table.Population.GetFactors(peer.Index))
+				commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
 			case class.includes(classWritable | classOnline):
 				onlinePlacements = append(onlinePlacements, holder.Placement)
 			case class.includes(classMember):
@@ -113,13 +121,13 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
 	owed := slices.Concat(onlinePlacements, offlinePlacements)
-	owed = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
-	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{
-		CommitUpload: &catalogpb.CommitUpload{
-			FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation,
-			SyncedPlacements: request.Placements, OwedPlacements: owed, Reference: request.Reference,
-		},
-	}}
+	commit.OwedPlacements = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
+	if l.HasCatalogVersion(wire.CatalogVersion2) {
+		for _, synced := range factors {
+			commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
+		}
+	}
+	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{CommitUpload: commit}}
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil {
 			return nil, result.Err

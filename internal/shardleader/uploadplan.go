@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// maxReplacementRounds bounds the evictions for one request, whose free slots a repair or a returning holder may take.
+const maxReplacementRounds = 3
+
 // uploadPlan is a choice of targets among a volume's online holders.
 type uploadPlan struct {
 	required spread
@@ -22,6 +26,8 @@ type uploadPlan struct {
 	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
 	// fewer when deleted content returns to it.
 	vacancyCount int
+	// isUnwritable is set while the file has an excess.
+	isUnwritable bool
 }
 
 func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
@@ -43,10 +49,11 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 // to the target count. It starts or renews the generation's timeout.
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
-	volume, getClass, plan := l.Shard.GetVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	volume, getClass, plan := l.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	plan.isUnwritable = l.listUnwritableFiles(table, volume).Contains(file.Generation)
 	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
 	for index := range volume.Holders {
-		if holder := &volume.Holders[index]; getClass(holder).includes(classMember) || l.isKeptCopy(table, volume, holder, file.Generation) {
+		if holder := &volume.Holders[index]; getClass(holder).includes(classMember) && holder.CanStore(file.Generation) {
 			candidates = append(candidates, holder)
 		}
 	}
@@ -64,13 +71,12 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 			if !isChosen(hasCopy, factors) {
 				return false
 			}
-			isWritable := holder.IsWritable() && !l.listUnwritableFiles(table, volume, holder.PeerID).Contains(file.Generation)
-			if !hasCopy && !isWritable {
+			if !hasCopy && plan.isUnwritable {
 				return false
 			}
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
-				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: !isWritable,
+				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable,
 				Group: factors.Group, Zone: factors.Zone, Network: factors.Network,
 			})
 			return true
@@ -86,56 +92,109 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	return plan
 }
 
-// growVolume adds holders to a file's volume until its online holders have the required spread or no slot is left.
-// The file stays in its volume, because holders that failed may have a copy of it.
+// growVolume gives a file further slots until its online holders have the required spread. At the copy limit, it replaces
+// copies to reach three churn groups. The file stays in its volume, because holders that failed may have a copy of it.
 func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
+	for round := 0; ; round++ {
+		plan, isFull, err := l.addTargets(ctx, file, failedPeerIDs)
+		if !l.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
+			return nil, newDeadGenerationError(file.VolumeId, file.Generation)
+		}
+		if err != nil || plan.getSpread().covers(groupSpread) {
+			return plan, err
+		}
+		groupCount, reason := plan.getSpread().groups, "no other suitable peer is online"
+		if isFull {
+			reason = "the file is at the copy limit"
+		}
+		if isFull && round < maxReplacementRounds {
+			slotCount := l.Settings.GetCopyLimit()
+			if !plan.isUnwritable {
+				slotCount -= groupSpread.groups - groupCount
+			}
+			if err = l.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
+				continue
+			}
+			reason += ": " + err.Error()
+		}
+		return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
+			groupCount, groupSpread.groups, reason)
+	}
+}
+
+// addTargets reserves free slots for a file. isFull reports that the copy limit keeps the plan from being improved.
+func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan, isFull bool, err error) {
 	select {
 	case l.growSemaphore <- struct{}{}:
 		defer func() { <-l.growSemaphore }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, false, ctx.Err()
 	}
 	for {
-		var plan *uploadPlan
 		var peerIDs []uint64
 		l.plan(func(table *roster.Table) {
 			plan = l.planUpload(table, file, failedPeerIDs)
 			peerIDs = l.selectNewHolders(table, file, plan, failedPeerIDs)
 		})
-		reason := "no other suitable peer is online"
-		if len(peerIDs) > 0 {
-			_, err := l.addHolder(ctx, &catalogpb.AddHolder{VolumeId: file.VolumeId, PeerId: peerIDs[0]}, seqset.Of(file.Generation))
-			if err == nil {
-				continue
-			}
-			if link.GetCode(err) != link.CodeFull {
-				return nil, err
-			}
-			reason = "the file is at the copy limit"
+		if plan.isUnwritable || len(peerIDs) == 0 {
+			return plan, plan.isUnwritable, nil
 		}
-		if achieved := plan.getSpread(); !achieved.covers(groupSpread) {
-			return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
-				achieved.groups, groupSpread.groups, reason)
+		_, err = l.reserveSlots(ctx, file.VolumeId, peerIDs[0], seqset.Of(file.Generation), false)
+		if link.GetCode(err) == link.CodeFull {
+			return plan, true, nil
 		}
-		return plan, nil
+		if err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// replaceCopies reduces a file's slots to slotCount. The work outlasts ctx, so that a file whose verification takes
+// longer than a request has its free slots at a retry.
+func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, slotCount int, failedPeerIDs []uint64) error {
+	results := l.replacements.DoChan(fmt.Sprint(file.VolumeId, file.Generation), func() (any, error) {
+		term, volume := l.waitForTerm(), l.getVolume(file.VolumeId)
+		for _, holder := range volume.Holders {
+			if peer := l.Roster.GetPeer(holder.PeerID); l.mayHaveReturned(&holder, &peer) {
+				if err := l.rejoinHolder(term, volume, &holder); err != nil {
+					return nil, err
+				}
+			}
+		}
+		job := &trimJob{
+			Leader: l, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
+			isForUpload: true, failedPeerIDs: failedPeerIDs,
+		}
+		return nil, job.run(term)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
 // selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if
 // they would still not reach three groups, so that a refused upload uses no slot.
 func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
-	volume, factors := l.Shard.GetVolume(file.VolumeId), slices.Clone(plan.factors)
+	volume, factors := l.getVolume(file.VolumeId), slices.Clone(plan.factors)
 	var indexes []policy.PeerIndex
 	for _, target := range plan.targets {
 		indexes = append(indexes, table.Find(target.PeerId).Index)
 	}
 	for !countSpread(factors).covers(plan.required) || len(peerIDs) < plan.vacancyCount {
 		isSpread := countSpread(factors).covers(plan.required)
-		index, ok := l.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
-			peerID := table.Peers[index].ID
-			return volume.FindPeer(peerID) == nil && !slices.Contains(failedPeerIDs, peerID) &&
+		isUseful := func(index policy.PeerIndex) bool {
+			return !slices.Contains(failedPeerIDs, table.Peers[index].ID) && !slices.Contains(indexes, index) &&
 				(isSpread || improvesSpread(factors, table.Population.GetFactors(index), plan.required))
-		})
+		}
+		index, ok := findHolderWithoutSlot(table, volume, file.Generation, isUseful)
+		if !ok {
+			index, ok = l.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
+				return volume.FindPeer(table.Peers[index].ID) == nil && isUseful(index)
+			})
+		}
 		if !ok {
 			break
 		}
@@ -146,4 +205,15 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 		return nil
 	}
 	return peerIDs
+}
+
+// findHolderWithoutSlot returns a useful peer that holds other files of the volume, so that the volume keeps few holders.
+func findHolderWithoutSlot(table *roster.Table, volume *catalog.Volume, generation uint64, isUseful func(policy.PeerIndex) bool) (policy.PeerIndex, bool) {
+	for _, holder := range volume.Holders {
+		peer := table.Find(holder.PeerID)
+		if holder.Unreserved.Contains(generation) && classifyHolder(&holder, peer).includes(classReliable) && peer.Accepting && isUseful(peer.Index) {
+			return peer.Index, true
+		}
+	}
+	return 0, false
 }

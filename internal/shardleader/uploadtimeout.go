@@ -6,6 +6,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -15,12 +16,19 @@ const uploadTimeout = 6 * wire.UploadRenewInterval
 
 type uploadKey struct{ volumeID, generation uint64 }
 
-// RenewUpload postpones the abort of a pending generation.
+// RenewUpload postpones the abort of a pending generation. It fails with link.CodeAborted if the generation is dead.
 func (l *Leader) RenewUpload(_ context.Context, request *wire.GenerationRequest) (*wire.Empty, error) {
+	if !l.getVolume(request.VolumeId).ListFiles().Contains(request.Generation) {
+		return nil, newDeadGenerationError(request.VolumeId, request.Generation)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.uploads[uploadKey{request.VolumeId, request.Generation}] = time.Now()
 	return &wire.Empty{}, nil
+}
+
+func newDeadGenerationError(volumeID, generation uint64) error {
+	return link.Errorf(link.CodeAborted, "generation %d of volume %016x was aborted or deleted", generation, volumeID)
 }
 
 // trackUploads starts the timeout of pending generations that no request of this term has named.

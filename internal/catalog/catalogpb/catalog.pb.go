@@ -92,24 +92,21 @@ const (
 	ChangeHolder_CHANGE_CANCEL_DROP ChangeHolder_Change = 8
 	// An expired holder takes a slot for each copy that it may have, free or not. It needs catalog version 2.
 	ChangeHolder_CHANGE_REJOIN ChangeHolder_Change = 9
-	// An active holder takes a slot of each file that has a free one. It needs catalog version 2.
-	ChangeHolder_CHANGE_RESERVE ChangeHolder_Change = 10
 )
 
 // Enum value maps for ChangeHolder_Change.
 var (
 	ChangeHolder_Change_name = map[int32]string{
-		0:  "CHANGE_UNSPECIFIED",
-		1:  "CHANGE_ACTIVATE",
-		2:  "CHANGE_EXPIRE",
-		3:  "CHANGE_READMIT",
-		4:  "CHANGE_BEGIN_DROP",
-		5:  "CHANGE_FINISH_DROP",
-		6:  "CHANGE_FENCE",
-		7:  "CHANGE_FORGET",
-		8:  "CHANGE_CANCEL_DROP",
-		9:  "CHANGE_REJOIN",
-		10: "CHANGE_RESERVE",
+		0: "CHANGE_UNSPECIFIED",
+		1: "CHANGE_ACTIVATE",
+		2: "CHANGE_EXPIRE",
+		3: "CHANGE_READMIT",
+		4: "CHANGE_BEGIN_DROP",
+		5: "CHANGE_FINISH_DROP",
+		6: "CHANGE_FENCE",
+		7: "CHANGE_FORGET",
+		8: "CHANGE_CANCEL_DROP",
+		9: "CHANGE_REJOIN",
 	}
 	ChangeHolder_Change_value = map[string]int32{
 		"CHANGE_UNSPECIFIED": 0,
@@ -122,7 +119,6 @@ var (
 		"CHANGE_FORGET":      7,
 		"CHANGE_CANCEL_DROP": 8,
 		"CHANGE_REJOIN":      9,
-		"CHANGE_RESERVE":     10,
 	}
 )
 
@@ -524,6 +520,7 @@ type HolderRecord struct {
 	Corrupt       []byte                 `protobuf:"bytes,7,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
 	Unremoved     []byte                 `protobuf:"bytes,8,opt,name=unremoved,proto3" json:"unremoved,omitempty"`
 	Unreserved    []byte                 `protobuf:"bytes,9,opt,name=unreserved,proto3" json:"unreserved,omitempty"`
+	Fenced        bool                   `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +616,13 @@ func (x *HolderRecord) GetUnreserved() []byte {
 		return x.Unreserved
 	}
 	return nil
+}
+
+func (x *HolderRecord) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 type ShardCommand struct {
@@ -916,9 +920,11 @@ type BeginUpload struct {
 	SealedSize int64                  `protobuf:"varint,2,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	VolumeId   uint64                 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// The volume's holders, if it does not exist yet.
-	PeerIds       []uint64 `protobuf:"fixed64,4,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerIds []uint64 `protobuf:"fixed64,4,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	// Holders that get a slot only if they have the content already. It needs catalog version 2.
+	OfflinePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginUpload) Reset() {
@@ -979,6 +985,13 @@ func (x *BeginUpload) GetPeerIds() []uint64 {
 	return nil
 }
 
+func (x *BeginUpload) GetOfflinePeerIds() []uint64 {
+	if x != nil {
+		return x.OfflinePeerIds
+	}
+	return nil
+}
+
 type CommitUpload struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	FileId           []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
@@ -988,8 +1001,10 @@ type CommitUpload struct {
 	// Holders that are to receive the file's remaining initial copies.
 	OwedPlacements []uint32 `protobuf:"varint,5,rep,packed,name=owed_placements,json=owedPlacements,proto3" json:"owed_placements,omitempty"`
 	Reference      []byte   `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The churn group of each of synced_placements. It needs catalog version 2; without it, they count as distinct.
+	SyncedGroups  []int32 `protobuf:"varint,7,rep,packed,name=synced_groups,json=syncedGroups,proto3" json:"synced_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitUpload) Reset() {
@@ -1060,6 +1075,13 @@ func (x *CommitUpload) GetOwedPlacements() []uint32 {
 func (x *CommitUpload) GetReference() []byte {
 	if x != nil {
 		return x.Reference
+	}
+	return nil
+}
+
+func (x *CommitUpload) GetSyncedGroups() []int32 {
+	if x != nil {
+		return x.SyncedGroups
 	}
 	return nil
 }
@@ -1177,13 +1199,14 @@ func (x *RemoveReference) GetExpected() *wire.FileVersion {
 	return nil
 }
 
-// AddHolder gives a peer a slot of each file that has a free one.
+// AddHolder reserves slots for writes to a peer.
 type AddHolder struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	PeerId   uint64                 `protobuf:"fixed64,2,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	Staged   bool                   `protobuf:"varint,3,opt,name=staged,proto3" json:"staged,omitempty"`
-	// The command is rejected unless one of these generations has a free slot. Empty means the next generation.
+	// The peer, which may be a holder already, takes the free slots of these files. That needs catalog version 2.
+	// If empty, a new holder takes a slot of every file.
 	Generations   []byte `protobuf:"bytes,4,opt,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1449,51 +1472,6 @@ func (x *PurgeRecords) GetVolumeId() uint64 {
 	return 0
 }
 
-// PurgedVolumes is a seqset.Set of volume IDs.
-type PurgedVolumes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeIds     []byte                 `protobuf:"bytes,1,opt,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PurgedVolumes) Reset() {
-	*x = PurgedVolumes{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PurgedVolumes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PurgedVolumes) ProtoMessage() {}
-
-func (x *PurgedVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PurgedVolumes.ProtoReflect.Descriptor instead.
-func (*PurgedVolumes) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *PurgedVolumes) GetVolumeIds() []byte {
-	if x != nil {
-		return x.VolumeIds
-	}
-	return nil
-}
-
 type UpdateCopies struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Updates         []*CopyUpdate          `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
@@ -1505,7 +1483,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1495,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1508,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1579,7 +1557,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1569,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1582,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -1691,7 +1669,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1681,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1694,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -1769,7 +1747,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1759,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1772,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -1879,7 +1857,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1869,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1882,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -1971,7 +1949,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinherited\"\xfd\x01\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\"\x95\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -1983,7 +1961,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tunremoved\x18\b \x01(\fR\tunremoved\x12\x1e\n" +
 	"\n" +
 	"unreserved\x18\t \x01(\fR\n" +
-	"unreserved\"\xc7\x06\n" +
+	"unreserved\x12\x16\n" +
+	"\x06fenced\x18\n" +
+	" \x01(\bR\x06fenced\"\xc7\x06\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2001,13 +1981,14 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecordsB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x7f\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xa9\x01\n" +
 	"\vBeginUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x02 \x01(\x03R\n" +
 	"sealedSize\x12\x1b\n" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x19\n" +
-	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\"\xd8\x01\n" +
+	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
+	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\"\xfd\x01\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2016,7 +1997,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11synced_placements\x18\x04 \x03(\rR\x10syncedPlacements\x12'\n" +
 	"\x0fowed_placements\x18\x05 \x03(\rR\x0eowedPlacements\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\fR\treference\"J\n" +
+	"\treference\x18\x06 \x01(\fR\treference\x12#\n" +
+	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -2030,12 +2012,12 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
 	"\x06staged\x18\x03 \x01(\bR\x06staged\x12 \n" +
-	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\xa5\x03\n" +
+	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\x91\x03\n" +
 	"\fChangeHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12=\n" +
 	"\x06change\x18\x03 \x01(\x0e2%.holdfast.catalog.ChangeHolder.ChangeR\x06change\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xef\x01\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xdb\x01\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_ACTIVATE\x10\x01\x12\x11\n" +
@@ -2046,9 +2028,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fCHANGE_FENCE\x10\x06\x12\x11\n" +
 	"\rCHANGE_FORGET\x10\a\x12\x16\n" +
 	"\x12CHANGE_CANCEL_DROP\x10\b\x12\x11\n" +
-	"\rCHANGE_REJOIN\x10\t\x12\x12\n" +
-	"\x0eCHANGE_RESERVE\x10\n" +
-	"\"\xe7\x01\n" +
+	"\rCHANGE_REJOIN\x10\t\"\xe7\x01\n" +
 	"\vEvictCopies\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
@@ -2058,10 +2038,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10verified_peer_id\x18\x05 \x01(\x06R\x0everifiedPeerId\x122\n" +
 	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\"+\n" +
 	"\fPurgeRecords\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\".\n" +
-	"\rPurgedVolumes\x12\x1d\n" +
-	"\n" +
-	"volume_ids\x18\x01 \x01(\fR\tvolumeIds\"\x94\x01\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"\x94\x01\n" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
@@ -2108,7 +2085,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
@@ -2126,18 +2103,17 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*ChangeHolder)(nil),                // 13: holdfast.catalog.ChangeHolder
 	(*EvictCopies)(nil),                 // 14: holdfast.catalog.EvictCopies
 	(*PurgeRecords)(nil),                // 15: holdfast.catalog.PurgeRecords
-	(*PurgedVolumes)(nil),               // 16: holdfast.catalog.PurgedVolumes
-	(*UpdateCopies)(nil),                // 17: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 18: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 19: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 20: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 22: holdfast.wire.RecoverVolumeRequest
-	(*wire.NameCommand)(nil),            // 23: holdfast.wire.NameCommand
-	(*wire.FileVersion)(nil),            // 24: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 25: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 26: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 27: holdfast.wire.Observation
+	(*UpdateCopies)(nil),                // 16: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 17: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 18: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 19: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 20: holdfast.catalog.RecordHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 21: holdfast.wire.RecoverVolumeRequest
+	(*wire.NameCommand)(nil),            // 22: holdfast.wire.NameCommand
+	(*wire.FileVersion)(nil),            // 23: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 24: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 25: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 26: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
@@ -2148,20 +2124,20 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	11, // 5: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
 	12, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
 	13, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	17, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	22, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	23, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	16, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	21, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	22, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
 	7,  // 11: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
 	14, // 12: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
 	15, // 13: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
 	6,  // 14: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	24, // 15: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	23, // 15: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
 	1,  // 16: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 17: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	25, // 18: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	26, // 19: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 20: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	27, // 21: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	17, // 17: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	24, // 18: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	25, // 19: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	20, // 20: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	26, // 21: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -2188,7 +2164,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_EvictCopies)(nil),
 		(*ShardCommand_PurgeRecords)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[18].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[17].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -2200,7 +2176,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ func TestFillWritesConsistentShards(t *testing.T) {
 		bytesByVolume[record.VolumeId] += record.SealedSize
 	}
 	for volumeID, expected := range bytesByVolume {
-		if volume := shard.GetVolume(volumeID); volume.LiveBytes != expected || volume.CountSlots() != 8 || len(bytesByVolume) != 7 {
+		if volume := shard.GetVolume(volumeID); volume.LiveBytes != expected || volume.CountUnexpired() != 8 || len(bytesByVolume) != 7 {
 			t.Errorf("volume %+v of %d; expected %d bytes on 8 holders, and 7 volumes", volume, len(bytesByVolume), expected)
 		}
 	}

@@ -132,8 +132,8 @@ func (s *simulation) recordHour() {
 // auditCopyCounts recounts every volume's copies. Those of rejoining holders do not count until they are reconciled.
 func (h *shard) auditCopyCounts() {
 	rejoiningCounts := map[int32]int{}
-	for _, r := range h.rejoining {
-		rejoiningCounts[r.volumeID]++
+	for _, volumeID := range h.rejoining {
+		rejoiningCounts[volumeID]++
 	}
 	for id := range int32(len(h.volumes)) {
 		h.maxCountedCopies = max(h.maxCountedCopies, h.countCopies(id)-rejoiningCounts[id])

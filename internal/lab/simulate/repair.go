@@ -13,11 +13,6 @@ type transfer struct {
 	remainingBytes float64
 }
 
-type rejoiningHolder struct {
-	volumeID int32
-	peer     policy.PeerIndex
-}
-
 // startRepairs presents the queued volumes to the policy, and starts the transfers that it returns.
 func (h *shard) startRepairs() {
 	s := h.simulation
@@ -121,44 +116,33 @@ func (h *shard) reconcileHolder(index policy.PeerIndex) {
 		if h.settings.Name == policy.NameEager && int(h.counters[id].reachableCount) > h.settings.Target {
 			h.removeHolder(id, index)
 		} else if h.settings.Spare != UnlimitedSpare {
-			h.rejoining = append(h.rejoining, rejoiningHolder{id, index})
+			h.rejoining = append(h.rejoining, id)
 		}
 	}
 }
 
-// rejoinHolders readmits each returning holder for which a slot is free. It drops the others' copies after reading
-// the volume back from another holder, which counts as repair, or else leaves them over the limit.
+// rejoinHolders drops reachable copies while a returning holder keeps its volume over the limit. The volume is first read
+// back from a remaining holder, which counts as repair. The only reachable copy stays.
 func (h *shard) rejoinHolders() {
 	s := h.simulation
-	h.rejoining = slices.DeleteFunc(h.rejoining, func(r rejoiningHolder) bool {
-		v := &h.volumes[r.volumeID]
-		switch {
-		case !slices.Contains(v.holders, r.peer) || s.population.Classify(r.peer) == policy.StateExpired:
-			return true
-		case v.isTransferring || !s.peers[r.peer].isSeenOnline:
+	h.rejoining = slices.DeleteFunc(h.rejoining, func(id int32) bool {
+		if h.volumes[id].isTransferring {
 			return false
 		}
-		count := h.countCopies(r.volumeID)
-		if count-h.settings.Target <= h.settings.Spare {
-			return true
+		for isVerified := false; h.countCopies(id)-h.settings.Target > h.settings.Spare; isVerified = true {
+			counted := slices.DeleteFunc(slices.Clone(h.volumes[id].holders), func(index policy.PeerIndex) bool {
+				return s.population.Classify(index) == policy.StateExpired
+			})
+			reachable := slices.DeleteFunc(slices.Clone(counted), func(index policy.PeerIndex) bool { return !s.peers[index].isSeenOnline })
+			if len(reachable) < 2 {
+				h.overLimitVolumes[id], h.maxCountedCopies = true, max(h.maxCountedCopies, len(counted))
+				return false
+			}
+			if !isVerified {
+				h.totals.repairBytes += float64(s.options.VolumeBytes)
+			}
+			h.removeHolder(id, s.population.SelectSurplusHolder(counted, reachable))
 		}
-		if h.counters[r.volumeID].reachableCount < 2 || h.countOtherGroups(v, r.peer) < policy.RequiredGroupCount {
-			h.overLimitVolumes[r.volumeID], h.maxCountedCopies = true, max(h.maxCountedCopies, count)
-			return false
-		}
-		h.totals.repairBytes += float64(s.options.VolumeBytes)
-		h.removeHolder(r.volumeID, r.peer)
 		return true
 	})
-}
-
-func (h *shard) countOtherGroups(v *volume, excluded policy.PeerIndex) int {
-	var factors []policy.Factors
-	for _, index := range v.holders {
-		if population := h.simulation.population; index != excluded && population.Classify(index) != policy.StateExpired {
-			factors = append(factors, population.GetFactors(index))
-		}
-	}
-	groupCount, _, _ := policy.CountSpread(factors)
-	return groupCount
 }

@@ -61,13 +61,13 @@ type shard struct {
 	volumesByPeer [][]int32
 	repairQueue   []int32
 	transfers     []transfer
-	rejoining     []rejoiningHolder
+	rejoining     []int32
 	loadChanges   []loadChange
 
 	unavailableCount int
 	integratedUntil  time.Duration
 	maxCountedCopies int
-	// overLimitVolumes holds the volumes on which a returning holder could be neither readmitted nor dropped.
+	// overLimitVolumes holds the volumes that were over the limit with one reachable copy.
 	overLimitVolumes map[int32]bool
 	totals           totals
 

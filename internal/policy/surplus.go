@@ -1,0 +1,44 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+)
+
+// setQuality orders holder sets.
+type setQuality struct {
+	groupCount, reachableGroupCount int
+	cost                            float64
+}
+
+// compare is positive if q is the better set.
+func (q setQuality) compare(other setQuality) int {
+	return cmp.Or(q.groupCount-other.groupCount, q.reachableGroupCount-other.reachableGroupCount, cmp.Compare(other.cost, q.cost))
+}
+
+// SelectSurplusHolder returns the candidate without which holders are the best set: the one with the most churn groups
+// up to RequiredGroupCount, then the most reachable ones, then the lowest cost. Of equal candidates it returns the last.
+// candidates must not be empty.
+func (p *Population) SelectSurplusHolder(holders, candidates []PeerIndex) PeerIndex {
+	var set holderSet
+	best, bestQuality := noPeer, setQuality{groupCount: -1}
+	for _, candidate := range slices.Backward(candidates) {
+		set.reset(p)
+		var factors []Factors
+		for _, holder := range holders {
+			if holder != candidate {
+				set.addHolder(holder, &p.profiles[holder], p.estimateSurvival(holder), p.Classify(holder).IsReachable())
+				factors = append(factors, p.GetFactors(holder))
+			}
+		}
+		if quality := (setQuality{countRequiredGroups(factors), countRequiredGroups(set.spread), set.computeCost()}); quality.compare(bestQuality) > 0 {
+			best, bestQuality = candidate, quality
+		}
+	}
+	return best
+}
+
+func countRequiredGroups(factors []Factors) int {
+	groupCount, _, _ := CountSpread(factors)
+	return min(groupCount, RequiredGroupCount)
+}

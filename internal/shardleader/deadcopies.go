@@ -1,0 +1,51 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
+// A generation is never live again, so the order needs no command, and the peer's claim changes nothing in the catalog.
+func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
+	for volumeID, volume := range volumes {
+		dead := listed[volumeID].Intersect(volume.ListDead())
+		if holder := volume.FindPeer(peerID); holder != nil {
+			dead = dead.Subtract(holder.Unremoved)
+		}
+		if dead.IsEmpty() {
+			continue
+		}
+		if err := l.removeListedFiles(ctx, peerID, volumeID, dead); err != nil {
+			return fmt.Errorf("remove dead files of volume %016x on peer %016x: %w", volumeID, peerID, err)
+		}
+	}
+	return nil
+}
+
+// removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
+func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	request, route := &wire.ListFilesRequest{VolumeId: volumeID}, l.Network.Route(peerID)
+	for {
+		page, err := wire.ListFiles.Call(ctx, route, request)
+		if err != nil {
+			return err
+		}
+		previous := request.AfterGeneration
+		for _, file := range slices.Concat(page.Files, page.RemovedFiles) {
+			request.AfterGeneration = max(request.AfterGeneration, file.Generation)
+		}
+		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
+		_, err = wire.Remove.Call(ctx, route, &wire.RemoveRequest{VolumeId: volumeID, Files: files})
+		if err != nil || !page.More || request.AfterGeneration == previous {
+			return err
+		}
+	}
+}

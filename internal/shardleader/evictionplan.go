@@ -1,0 +1,152 @@
+package shardleader
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// evictionKey names a holder that loses slots, and the holder whose copies are read back first. remainingPeerID is 0
+// for empty slots of files that have no readable copy.
+type evictionKey struct{ peerID, remainingPeerID uint64 }
+
+// evictionPlan holds the files of each eviction.
+type evictionPlan map[evictionKey]seqset.Set
+
+// fileSlot is one holder's slot of one file.
+type fileSlot struct {
+	peer *roster.Peer
+	// isReadable is a copy that may justify the eviction of another.
+	hasCopy, isReadable, isEvictable bool
+	// isSuspect is set if the peer fails audits, the upload or a read of the file.
+	isSuspect bool
+}
+
+// getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
+func (s fileSlot) getValue() (value int) {
+	if s.hasCopy {
+		value += 2
+	}
+	if !s.isSuspect && !s.peer.Releasing {
+		value++
+	}
+	return value
+}
+
+func compareSlotValues(left, right fileSlot) int { return left.getValue() - right.getValue() }
+
+// planEvictions decides once for each set of files that have the same slots and copies.
+func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, excess seqset.Set) evictionPlan {
+	plan := evictionPlan{}
+	for !excess.IsEmpty() {
+		files, slots := j.describeFirstFile(table, volume, excess)
+		evicted, remainingPeerID := j.selectEvictedSlots(table, slots, files.Intersect(volume.Live).IsEmpty())
+		for _, slot := range evicted {
+			key := evictionKey{slot.peer.ID, remainingPeerID}
+			plan[key] = plan[key].Union(files)
+		}
+		excess = excess.Subtract(files)
+	}
+	return plan
+}
+
+// describeFirstFile returns the slots of the first of files, and those of files that have equal slots.
+func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
+	var generation uint64
+	for generation = range files.All() {
+		break
+	}
+	// splitBy reports whether set has the generation, and keeps the files for which the answer is the same.
+	splitBy := func(set seqset.Set) bool {
+		if set.Contains(generation) {
+			files = files.Intersect(set)
+			return true
+		}
+		files = files.Subtract(set)
+		return false
+	}
+	splitBy(volume.Live)
+	var slots []fileSlot
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		if !splitBy(volume.ListSlots(holder)) {
+			continue
+		}
+		peer := table.Find(holder.PeerID)
+		isUsable, isDamaged := holder.IsWritable() && peer.IsOnline(), splitBy(j.unreadable[peer.ID].Union(holder.Corrupt))
+		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
+		slots = append(slots, fileSlot{
+			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
+			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
+			isSuspect:   isDamaged || peer.Distrusted || slices.Contains(j.failedPeerIDs, peer.ID),
+		})
+	}
+	return files, slots
+}
+
+// selectEvictedSlots returns the slots that one file loses, and the remaining holder whose copy justifies that.
+func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot, isPending bool) (evicted []fileSlot, remainingPeerID uint64) {
+	listReadable := func() []fileSlot { return filterSlots(slots, func(slot fileSlot) bool { return slot.isReadable }) }
+	if len(listReadable()) == 0 && !isPending && !j.isForUpload {
+		return nil, 0
+	}
+	for len(slots) > j.slotCount {
+		candidates := filterSlots(slots, func(slot fileSlot) bool { return j.canEvict(table, slots, slot) })
+		if len(candidates) == 0 && j.isForUpload {
+			return nil, 0
+		}
+		if len(candidates) == 0 {
+			break
+		}
+		worst := selectWorstSlot(table, slots, candidates)
+		evicted, slots = append(evicted, worst), filterSlots(slots, func(slot fileSlot) bool { return slot != worst })
+	}
+	// The holder that rejoined last is preferred, so that it replaces another only with copies that it has.
+	if readable := listReadable(); len(readable) > 0 {
+		slices.Reverse(readable)
+		remainingPeerID = slices.MaxFunc(readable, compareSlotValues).peer.ID
+	}
+	return evicted, remainingPeerID
+}
+
+func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot) bool {
+	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
+	if !slot.isEvictable || slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
+		return false
+	}
+	return !j.isForUpload || j.countUploadGroups(table, others) == j.countUploadGroups(table, slots)
+}
+
+// countUploadGroups counts the churn groups that the upload can use, up to the number that it needs.
+func (j *trimJob) countUploadGroups(table *roster.Table, slots []fileSlot) int {
+	var factors []policy.Factors
+	for _, slot := range slots {
+		if slot.peer.IsOnline() && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID) {
+			factors = append(factors, table.Population.GetFactors(slot.peer.Index))
+		}
+	}
+	return min(countSpread(factors).groups, wire.AcknowledgementGroups)
+}
+
+// selectWorstSlot asks the policy to choose among the candidates of the lowest value.
+func selectWorstSlot(table *roster.Table, slots, candidates []fileSlot) fileSlot {
+	value := slices.MinFunc(candidates, compareSlotValues).getValue()
+	listIndexes := func(slots []fileSlot, isIncluded func(fileSlot) bool) (indexes []policy.PeerIndex) {
+		for _, slot := range filterSlots(slots, isIncluded) {
+			indexes = append(indexes, slot.peer.Index)
+		}
+		return indexes
+	}
+	index := table.Population.SelectSurplusHolder(
+		listIndexes(slots, func(slot fileSlot) bool { return slot.getValue() >= value && slot.peer.Index >= 0 }),
+		listIndexes(candidates, func(slot fileSlot) bool { return slot.getValue() == value }))
+	return candidates[slices.IndexFunc(candidates, func(slot fileSlot) bool { return slot.peer.Index == index })]
+}
+
+func filterSlots(slots []fileSlot, isIncluded func(fileSlot) bool) []fileSlot {
+	return slices.DeleteFunc(slices.Clone(slots), func(slot fileSlot) bool { return !isIncluded(slot) })
+}
