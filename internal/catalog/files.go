@@ -38,7 +38,7 @@ func ReadManifestEntry(reader pebble.Reader, volumeID, generation uint64) (*wire
 	entry := &wire.FileEntry{}
 	found, err := readRecord(reader, makeKey(prefixManifest, volumeID, generation), entry)
 	if err == nil && !found {
-		err = fmt.Errorf("manifest of volume %016x has no generation %d", volumeID, generation)
+		err = fmt.Errorf("manifest of volume %016x has no generation %d: %w", volumeID, generation, pebble.ErrNotFound)
 	}
 	return entry, err
 }
@@ -96,6 +96,9 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 }
 
 func (t *shardTransaction) createVolume(volumeID uint64, peerIDs []uint64) Result {
+	if t.shard.nextPurgedVolumes.Contains(volumeID) {
+		return reject(link.CodeAborted, "volume %016x was purged", volumeID)
+	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(peerIDs))))
 	if distinctCount != len(peerIDs) || len(peerIDs) < wire.AcknowledgementGroups || len(peerIDs) > int(t.meta.CopyLimit) {
 		return reject(link.CodeInvalid, "volume %016x has %d holders, %d of them distinct; expected %d to %d",

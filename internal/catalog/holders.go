@@ -147,7 +147,7 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 		}
 	}
 	if !listed.IsEmpty() {
-		holder.Unremoved = holder.Unremoved.Union(listed.Intersect(volume.ListDead()))
+		holder.Unremoved = holder.Unremoved.Union(listed.Intersect(volume.ListDead()).Subtract(volume.Purged))
 	}
 	if found := holder.Unreserved.Intersect(volume.ListCopies(&holder)); !found.IsEmpty() {
 		t.editVolume(volume.ID).giveSlots(&holder, found)

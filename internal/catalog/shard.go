@@ -13,19 +13,23 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // Shard is the state machine of one catalog shard. File records stay on disk; volumes are also held in memory.
 type Shard struct {
 	// The changes of the current batch, which readers do not see before Publish.
-	nextMeta    *catalogpb.ShardMeta
-	nextVolumes map[uint64]*Volume
+	nextMeta *catalogpb.ShardMeta
+	// nextVolumes has nil for a purged volume.
+	nextVolumes       map[uint64]*Volume
+	nextPurgedVolumes seqset.Set
 
-	mutex    sync.RWMutex
-	meta     *catalogpb.ShardMeta
-	volumes  map[uint64]*Volume
-	onChange func(*Volume)
+	mutex         sync.RWMutex
+	meta          *catalogpb.ShardMeta
+	volumes       map[uint64]*Volume
+	purgedVolumes seqset.Set
+	onChange      func(id uint64, volume *Volume)
 }
 
 // Result is the outcome of a shard command.
@@ -81,9 +85,13 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
+	purged, err := readPurgedVolumes(reader)
+	if err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.meta, s.volumes = meta, volumes
+	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
 	return nil
 }
 
@@ -116,6 +124,10 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		result = t.addHolder(command.AddHolder)
 	case *catalogpb.ShardCommand_ChangeHolder:
 		result = t.changeHolder(command.ChangeHolder)
+	case *catalogpb.ShardCommand_EvictCopies:
+		result = t.evictCopies(command.EvictCopies)
+	case *catalogpb.ShardCommand_PurgeRecords:
+		t.purgeRecords(command.PurgeRecords)
 	case *catalogpb.ShardCommand_UpdateCopies:
 		t.updateCopies(command.UpdateCopies)
 	case *catalogpb.ShardCommand_RecoverVolume:
@@ -140,11 +152,13 @@ func (s *Shard) Publish() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.meta, s.nextMeta = s.nextMeta, nil
+	s.meta, s.nextMeta, s.purgedVolumes = s.nextMeta, nil, s.nextPurgedVolumes
 	for id, volume := range s.nextVolumes {
-		s.volumes[id] = volume
+		if s.volumes[id] = volume; volume == nil {
+			delete(s.volumes, id)
+		}
 		if s.onChange != nil {
-			s.onChange(volume)
+			s.onChange(id, volume)
 		}
 	}
 	clear(s.nextVolumes)
@@ -164,9 +178,9 @@ func (s *Shard) GetVolume(id uint64) *Volume {
 	return s.volumes[id]
 }
 
-// WatchVolumes returns every volume and calls onChange with each later version of one, until stop is called.
+// WatchVolumes returns every volume and calls onChange with each later version of one, nil once purged, until stop is called.
 // There is one watcher at a time. onChange must neither block nor call the Shard.
-func (s *Shard) WatchVolumes(onChange func(*Volume)) (volumes []*Volume, stop func()) {
+func (s *Shard) WatchVolumes(onChange func(id uint64, volume *Volume)) (volumes []*Volume, stop func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.onChange = onChange
@@ -188,7 +202,7 @@ type shardTransaction struct {
 
 // getVolume returns the current version of a volume, which the caller must not modify, or nil.
 func (t *shardTransaction) getVolume(id uint64) *Volume {
-	if volume := t.shard.nextVolumes[id]; volume != nil {
+	if volume, isChanged := t.shard.nextVolumes[id]; isChanged {
 		return volume
 	}
 	return t.shard.volumes[id]

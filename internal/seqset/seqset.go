@@ -66,6 +66,14 @@ func (s Set) Contains(value uint64) bool {
 	return false
 }
 
+// GetMinimum returns the lowest member, or 0 if the set is empty.
+func (s Set) GetMinimum() uint64 {
+	for value := range s.All() {
+		return value
+	}
+	return 0
+}
+
 // Count returns the number of members.
 func (s Set) Count() (count int64) {
 	for run := (cursor{rest: s}); run.advance(); {

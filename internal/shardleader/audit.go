@@ -128,7 +128,7 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 // uplink does not delay it. The result is errReadUnanswered only if the same route then answers a ping, which
 // rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
 func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set) error {
-	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.Shard.GetVolume(key.volumeID).Live), 1, unlimitedBytes)
+	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.getVolume(key.volumeID).Live), 1, unlimitedBytes)
 	if err != nil || len(entries) == 0 {
 		return err
 	}

@@ -41,11 +41,12 @@ type cleanupPlan struct {
 	// emptyHolders may be dropped.
 	emptyHolders []*catalog.Holder
 	// excess is the files that have more slots than the copy limit.
-	excess seqset.Set
+	excess   seqset.Set
+	canPurge bool
 }
 
 func (p cleanupPlan) isEmpty() bool {
-	return len(p.orders)+len(p.emptyHolders) == 0 && p.excess.IsEmpty()
+	return len(p.orders)+len(p.emptyHolders) == 0 && p.excess.IsEmpty() && !p.canPurge
 }
 
 func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
@@ -53,6 +54,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 	isTransferring := state.work != nil && state.work.transfer.isRunning()
 	hasTooManyHolders := len(volume.Holders)-volume.CountUnexpired() > maxExpiredHolders
 	plan.excess = state.excess
+	plan.canPurge = m.isUpgraded && !state.isPurged && (volume.IsUnused() || !volume.ListPurgeable().IsEmpty())
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		peer := m.peers[holder.PeerID]
@@ -98,7 +100,16 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 	if len(plan.emptyHolders) > 0 {
 		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error { return m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders) }, nil)
 	}
+	if plan.canPurge {
+		m.startTask(ctx, taskCleanup, &work.purge, func(ctx context.Context) error { return m.purgeRecords(ctx, volume.ID) }, nil)
+	}
 	m.startTrim(ctx, state, plan.excess)
+}
+
+func (l *Leader) purgeRecords(ctx context.Context, volumeID uint64) error {
+	command := &catalogpb.PurgeRecords{VolumeId: volumeID}
+	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_PurgeRecords{PurgeRecords: command}})
+	return err
 }
 
 // startTrim starts the evictions that end a volume's excess.

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -44,12 +45,16 @@ type copyJob struct {
 }
 
 // readManifest returns the entries of the lowest generations of a set, at least one and within the limits.
+// It omits generations that were deleted and purged since the caller read the volume.
 func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles int, maxBytes int64) ([]*wire.FileEntry, seqset.Set, error) {
 	var files []*wire.FileEntry
 	var included []uint64
 	err := l.Group.View(func(reader pebble.Reader) error {
 		for generation := range generations.All() {
 			file, err := catalog.ReadManifestEntry(reader, volumeID, generation)
+			if errors.Is(err, pebble.ErrNotFound) && !l.getVolume(volumeID).ListFiles().Contains(generation) {
+				continue
+			}
 			if err != nil {
 				return err
 			}

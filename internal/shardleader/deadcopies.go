@@ -5,18 +5,21 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
 // A generation is never live again, so the order needs no command, and the peer's claim changes nothing in the catalog.
-func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
-	for volumeID, volume := range volumes {
-		dead := listed[volumeID].Intersect(volume.ListDead())
-		if holder := volume.FindPeer(peerID); holder != nil {
-			dead = dead.Subtract(holder.Unremoved)
+func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) error {
+	for volumeID, dead := range listed {
+		if volume := l.Shard.GetVolume(volumeID); volume != nil {
+			dead = dead.Intersect(volume.ListDead())
+			if holder := volume.FindPeer(peerID); holder != nil {
+				dead = dead.Subtract(holder.Unremoved)
+			}
+		} else if !l.Shard.IsVolumePurged(volumeID) {
+			continue
 		}
 		if dead.IsEmpty() {
 			continue

@@ -56,10 +56,7 @@ func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, exc
 
 // describeFirstFile returns the slots of the first of files, and those of files that have equal slots.
 func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
-	var generation uint64
-	for generation = range files.All() {
-		break
-	}
+	generation := files.GetMinimum()
 	// splitBy reports whether set has the generation, and keeps the files for which the answer is the same.
 	splitBy := func(set seqset.Set) bool {
 		if set.Contains(generation) {

@@ -157,7 +157,7 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 			return err
 		}
 	}
-	return errors.Join(l.removeDeadCopies(ctx, peerID, volumes, listed), l.recordClaims(ctx, claims))
+	return errors.Join(l.removeDeadCopies(ctx, peerID, listed), l.recordClaims(ctx, claims))
 }
 
 // compareInventory returns the copies on record that a peer did not list, and the live files that only the peer lists.

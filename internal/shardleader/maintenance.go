@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -37,11 +38,13 @@ type volumeState struct {
 	excess             seqset.Set
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
+	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
+	isPurged bool
 }
 
 // volumeWork is the state of a volume that has, or may need, a task.
 type volumeWork struct {
-	cleanup, trim, transfer taskSlot
+	cleanup, trim, purge, transfer taskSlot
 	// blockedVersion is the version of the volume for which the last trim returned errNoSurplusCopy, or 0.
 	blockedVersion uint64
 	// excessTime is when the volume's excess was noticed, or zero without one.
@@ -88,6 +91,8 @@ type maintenance struct {
 	volumeList []*volumeState
 	peers      map[uint64]*peerState
 	peerList   []*peerState
+	// freeStates are the elements of volumeList whose volumes were purged.
+	freeStates []*volumeState
 	// dirty holds the volumes to assess, and working those whose work is not nil.
 	dirty, working map[*volumeState]struct{}
 	// unscanned is the rest of the current pass over working, and repairCandidates what the pass has found so far.
@@ -108,7 +113,7 @@ func newMaintenance(leader *Leader) *maintenance {
 		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{}, auditRecords: map[*peerState]*auditRecord{},
 		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{}, releases: releaseTable{},
 	}
-	volumes, stopVolumes := m.Shard.WatchVolumes(func(volume *catalog.Volume) { m.volumeChanges.Put(volume.ID, volume) })
+	volumes, stopVolumes := m.Shard.WatchVolumes(m.volumeChanges.Put)
 	peerChanges, stopPeers := m.Roster.Subscribe()
 	m.peerChanges, m.stopWatching = peerChanges, func() { stopVolumes(); stopPeers() }
 	for _, volume := range volumes {
@@ -166,8 +171,9 @@ func (m *maintenance) synchronize(ctx context.Context) error {
 
 // applyChanges takes in the changes to volumes and peers, and assesses the volumes that they affect.
 func (m *maintenance) applyChanges() {
-	for _, volume := range m.volumeChanges.Take() {
-		m.putVolume(volume)
+	for id, volume := range m.volumeChanges.Take() {
+		m.putVolume(cmp.Or(volume, &catalog.Volume{ID: id}))
+		m.volumes[id].isPurged = volume == nil
 	}
 	for _, peer := range m.peerChanges.Take() {
 		m.putPeer(peer)
@@ -195,8 +201,13 @@ func (m *maintenance) applyChanges() {
 func (m *maintenance) putVolume(volume *catalog.Volume) {
 	state := m.volumes[volume.ID]
 	if state == nil {
-		state = &volumeState{volume: &catalog.Volume{}}
-		m.volumes[volume.ID], m.volumeList = state, append(m.volumeList, state)
+		if last := len(m.freeStates) - 1; last >= 0 {
+			state, m.freeStates = m.freeStates[last], m.freeStates[:last]
+		} else {
+			state = &volumeState{}
+			m.volumeList = append(m.volumeList, state)
+		}
+		*state, m.volumes[volume.ID] = volumeState{volume: &catalog.Volume{}}, state
 	}
 	for _, holder := range state.volume.Holders {
 		if volume.FindPeer(holder.PeerID) == nil {
@@ -245,7 +256,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		belowFloor = lacking.Intersect(countCopies(volume, m.getAssessedClass, classOnline).listAtLeast(1))
 	}
 	if state.work == nil {
-		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() {
+		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() && !state.isPurged {
 			return
 		}
 		state.work = &volumeWork{}
@@ -293,9 +304,13 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
 		}
-		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.transfer.isRunning() {
+		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() && !work.transfer.isRunning() {
 			state.work = nil
 			delete(m.working, state)
+			if state.isPurged {
+				delete(m.volumes, state.volume.ID)
+				m.freeStates = append(m.freeStates, state)
+			}
 		}
 	}
 	m.startRepairs(ctx, slices.DeleteFunc(m.repairCandidates, func(state *volumeState) bool {

@@ -105,7 +105,7 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 		return
 	}
 	maps.DeleteFunc(release.volumes, func(volumeID uint64, progress *volumeRelease) bool {
-		return m.volumes[volumeID].volume.FindPeer(peer.ID) == nil && !progress.task.isRunning()
+		return m.getVolume(volumeID).FindPeer(peer.ID) == nil && !progress.task.isRunning()
 	})
 	release.waitReason = ""
 	for _, state := range peer.volumes {

@@ -164,9 +164,7 @@ func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
 	}
 	var weakest uint64
 	for count := 1; weakest == 0; count++ {
-		for weakest = range state.reachable.listBelow(count).Intersect(files).All() {
-			break
-		}
+		weakest = state.reachable.listBelow(count).Intersect(files).GetMinimum()
 	}
 	hasDependableCopy := state.reachable.listAtLeast(1).Contains(weakest)
 	for _, holder := range volume.Holders {

@@ -90,7 +90,7 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 	}
 	response.Found = true
 	l.Roster.Read(func(table *roster.Table) {
-		for _, holder := range l.Shard.GetVolume(file.VolumeId).Holders {
+		for _, holder := range l.getVolume(file.VolumeId).Holders {
 			if holder.HasFile(file.Generation) {
 				response.Copies = append(response.Copies, describeCopy(table, &holder))
 			}
