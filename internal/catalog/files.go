@@ -96,7 +96,7 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 }
 
 func (t *shardTransaction) createVolume(volumeID uint64, peerIDs []uint64) Result {
-	if t.shard.nextPurgedVolumes.Contains(volumeID) {
+	if t.shard.nextPurgedVolumes.Contains(truncateVolumeID(volumeID)) {
 		return reject(link.CodeAborted, "volume %016x was purged", volumeID)
 	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(peerIDs))))

@@ -32,8 +32,11 @@ func (v *Volume) IsUnused() bool {
 func (s *Shard) IsVolumePurged(id uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.purgedVolumes.Contains(id)
+	return s.purgedVolumes.Contains(truncateVolumeID(id))
 }
+
+// truncateVolumeID drops the highest bit, which a seqset.Set cannot hold. It is the same for all volumes of a shard.
+func truncateVolumeID(id uint64) uint64 { return id & seqset.MaxValue }
 
 func readPurgedVolumes(reader pebble.Reader) (seqset.Set, error) {
 	record := &wrapperspb.BytesValue{}
@@ -64,7 +67,7 @@ func (t *shardTransaction) purgeRecords(command *catalogpb.PurgeRecords) {
 		t.shard.nextVolumes[volume.ID] = nil
 		delete(t.editedVolumes, volume.ID)
 		t.remove(makeKey(prefixVolume, volume.ID))
-		t.shard.nextPurgedVolumes = t.shard.nextPurgedVolumes.Union(seqset.Of(volume.ID))
+		t.shard.nextPurgedVolumes = t.shard.nextPurgedVolumes.Union(seqset.Of(truncateVolumeID(volume.ID)))
 		t.write(makeKey(prefixPurged), wrapperspb.Bytes([]byte(t.shard.nextPurgedVolumes)))
 	}
 }

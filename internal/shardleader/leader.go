@@ -85,7 +85,9 @@ type Leader struct {
 	mutex   sync.Mutex
 	planner *policy.Planner
 	// uploads maps each generation that is being uploaded to the time of its last renewal.
-	uploads           map[uploadKey]time.Time
+	uploads map[uploadKey]time.Time
+	// growingVolumes counts the uploads that are getting slots of each volume. Repair leaves the free ones to them.
+	growingVolumes    map[uint64]int
 	openVolumes       []*openVolume
 	nextVolumeCounter uint64
 }
@@ -98,7 +100,7 @@ func New(config Config) *Leader {
 	l := &Leader{
 		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
-		uploads: map[uploadKey]time.Time{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
+		uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))

@@ -100,7 +100,7 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 			if state.work.belowFloorSince < 0 {
 				state.work.belowFloorSince = table.Now
 			}
-			if table.Now >= state.work.waitUntil {
+			if table.Now >= state.work.waitUntil && m.growingVolumes[state.volume.ID] == 0 {
 				volumes = append(volumes, m.describeVolume(state))
 			}
 		}

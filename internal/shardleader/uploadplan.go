@@ -95,6 +95,8 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 // growVolume gives a file further slots until its online holders have the required spread. At the copy limit, it replaces
 // copies to reach three churn groups. The file stays in its volume, because holders that failed may have a copy of it.
 func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
+	l.countGrowingUpload(file.VolumeId, 1)
+	defer l.countGrowingUpload(file.VolumeId, -1)
 	for round := 0; ; round++ {
 		plan, isFull, err := l.addTargets(ctx, file, failedPeerIDs)
 		if !l.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
@@ -122,6 +124,14 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 	}
 }
 
+func (l *Leader) countGrowingUpload(volumeID uint64, delta int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.growingVolumes[volumeID] += delta; l.growingVolumes[volumeID] == 0 {
+		delete(l.growingVolumes, volumeID)
+	}
+}
+
 // addTargets reserves free slots for a file. isFull reports that the copy limit keeps the plan from being improved.
 func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan, isFull bool, err error) {
 	select {
@@ -143,7 +153,7 @@ func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, fai
 		if link.GetCode(err) == link.CodeFull {
 			return plan, true, nil
 		}
-		if err != nil {
+		if err != nil && link.GetCode(err) != link.CodeConflict {
 			return nil, false, err
 		}
 	}
