@@ -84,7 +84,7 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 	volume := t.editVolume(volumeID)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
-	t.assignSlots(volume, previousGeneration, command.OfflinePeerIds)
+	t.assignSlots(volume, previousGeneration, command)
 	file = &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
 		Generation: volume.LastGeneration, SealedSize: command.SealedSize,

@@ -8,6 +8,7 @@ package catalog
 //   - A slot is freed when its holder expires, or has confirmed an order that also fences the writes in flight.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -87,15 +88,21 @@ func (v *Volume) giveSlots(holder *Holder, files seqset.Set) {
 
 // assignSlots distributes the slots of a volume's last generation. The holders that have yet to remove
 // previousGeneration, which had the same content or is 0, have a copy already.
-func (t *shardTransaction) assignSlots(volume *Volume, previousGeneration uint64, offlinePeerIDs []uint64) {
-	freeCount := int(t.meta.CopyLimit) - volume.countUnremoved(previousGeneration)
-	for index := range volume.Holders {
-		switch holder := &volume.Holders[index]; {
-		case holder.State == HolderExpired || holder.Unremoved.Contains(previousGeneration):
-		case freeCount > 0 && !slices.Contains(offlinePeerIDs, holder.PeerID):
-			freeCount--
-		default:
-			holder.Unreserved = holder.Unreserved.Union(seqset.Of(volume.LastGeneration))
+func (t *shardTransaction) assignSlots(volume *Volume, previousGeneration uint64, command *catalogpb.BeginUpload) {
+	freeCount, targetCount := int(t.meta.CopyLimit), int(cmp.Or(command.TargetCount, t.meta.CopyLimit))
+	for _, hasContent := range [...]bool{true, false} {
+		for index := range volume.Holders {
+			holder := &volume.Holders[index]
+			switch isOnline := !slices.Contains(command.OfflinePeerIds, holder.PeerID); {
+			case holder.Unremoved.Contains(previousGeneration) != hasContent:
+			case holder.State == HolderExpired && (hasContent || command.TargetCount == 0):
+			case hasContent && !isOnline:
+				freeCount--
+			case hasContent, isOnline && holder.State != HolderExpired && min(freeCount, targetCount) > 0:
+				freeCount, targetCount = freeCount-1, targetCount-1
+			default:
+				holder.Unreserved = holder.Unreserved.Union(seqset.Of(volume.LastGeneration))
+			}
 		}
 	}
 }

@@ -72,8 +72,9 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*c
 	if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = volume.peerIDs
 	}
-	// Deleted content may return to its volume, whose holders need not be online.
-	if file.State == catalogpb.FileRecord_STATE_DELETED && l.HasCatalogVersion(wire.CatalogVersion2) {
+	if l.HasCatalogVersion(wire.CatalogVersion2) {
+		command.TargetCount = l.Settings.Target
+		// Deleted content may return to its volume, whose holders need not be online.
 		for _, holder := range l.getVolume(file.VolumeId).Holders {
 			if !l.getClass(&holder).includes(classReliable) {
 				command.OfflinePeerIds = append(command.OfflinePeerIds, holder.PeerID)

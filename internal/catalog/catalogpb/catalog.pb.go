@@ -921,8 +921,10 @@ type BeginUpload struct {
 	VolumeId   uint64                 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// The volume's holders, if it does not exist yet.
 	PeerIds []uint64 `protobuf:"fixed64,4,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	// Holders that get a slot only if they have the content already. It needs catalog version 2.
+	// Beside the holders that have the content already, slots go to target_count holders that are not offline. Both fields
+	// need catalog version 2. Without them, every holder gets a slot.
 	OfflinePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
+	TargetCount    uint32   `protobuf:"varint,6,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -990,6 +992,13 @@ func (x *BeginUpload) GetOfflinePeerIds() []uint64 {
 		return x.OfflinePeerIds
 	}
 	return nil
+}
+
+func (x *BeginUpload) GetTargetCount() uint32 {
+	if x != nil {
+		return x.TargetCount
+	}
+	return 0
 }
 
 type CommitUpload struct {
@@ -1981,14 +1990,15 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecordsB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xa9\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xcc\x01\n" +
 	"\vBeginUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x02 \x01(\x03R\n" +
 	"sealedSize\x12\x1b\n" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x19\n" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
-	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\"\xfd\x01\n" +
+	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
+	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\"\xfd\x01\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
