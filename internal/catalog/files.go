@@ -82,6 +82,7 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		}
 	}
 	volume := t.editVolume(volumeID)
+	t.skipEarlierGenerations(volume)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
 	t.assignSlots(volume, previousGeneration, command)
@@ -136,6 +137,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
+	t.reacknowledgeFile(file)
 	volume.Inherited = volume.Inherited.Subtract(generation)
 	created := file.State == catalogpb.FileRecord_STATE_PENDING
 	if created {
@@ -207,6 +209,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 			return Result{}
 		}
 		t.remove(key)
+		t.pinIfInherited(file)
 		file.NameReferenceCount--
 		file.ReferenceVersion++
 	}
@@ -214,7 +217,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		t.write(makeFileKey(command.FileId), file)
 		return Result{Changed: true}
 	}
-	file.DeletedEpoch = t.meta.Epoch
+	t.recordClientDelete(command, file)
 	t.deleteFile(command.FileId, file)
 	return Result{Changed: true}
 }

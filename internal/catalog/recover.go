@@ -12,17 +12,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// recoverVolume decides the unknown generations that a command lists. It changes nothing that this epoch has
-// acknowledged, and repeating it changes nothing.
+// recoverVolume decides the unknown generations that a command lists. It changes nothing that was acknowledged
+// since the rollback, and repeating it changes nothing.
 func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Result {
 	if !isRecoverable(t.meta, command.VolumeId) {
-		return reject(link.CodeInvalid, "volume %016x is not from before a restore of shard %d", command.VolumeId, t.meta.Shard)
+		return reject(link.CodeInvalid, "volume %016x is not from an earlier term of shard %d", command.VolumeId, t.meta.Shard)
 	}
-	isNew := t.getVolume(command.VolumeId) == nil
 	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
-	if isNew {
-		t.skipEarlierNumbers(volume)
-	}
+	t.skipEarlierNumbers(volume)
 	unknown, live := volume.Unknown, volume.Live
 	for _, entry := range command.RemovedFiles {
 		if t.deleteInheritedFile(volume, entry) {
@@ -32,7 +29,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	}
 	for _, entry := range command.Files {
 		if volume.Unknown.Contains(entry.Generation) {
-			t.recoverFile(volume, entry, command.Copies, outcome)
+			t.recoverFile(volume, entry, command, outcome)
 		}
 	}
 	recovered := volume.Live.Subtract(live)
@@ -56,31 +53,65 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 	}
 }
 
-func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, copies []*wire.PeerCopies, outcome *wire.RecoverVolumeResponse) {
+func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, command *wire.RecoverVolumeRequest, outcome *wire.RecoverVolumeResponse) {
 	file := t.readFile(entry.FileId)
 	isSameVolume := file.VolumeId == volume.ID
 	switch {
-	case file.DeletedEpoch == t.meta.Epoch,
+	case t.isDeletedByClient(entry.FileId, file),
 		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
 			countHolders(volume, file.Generation) >= wire.MinWitnesses:
-		// A client deleted the content after the restore, or a later generation replaced this one.
+		// A client deleted the content after the rollback, or a later generation replaced this one.
 		t.recordGeneration(volume, entry)
 		return
-	case isSameVolume && countWitnesses(copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry):
+	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry):
 		// Only deleted content gets a later generation.
+	case t.mergeDuplicate(volume, entry, file, command.Merges[entry.Generation]):
+		outcome.MergedCount++
+		return
 	case HasGeneration(file):
 		outcome.DuplicateCount++
+		outcome.DuplicateGenerations = append(outcome.DuplicateGenerations, entry.Generation)
 		return
 	}
+	t.commitFoundFile(volume, entry, &catalogpb.FileRecord{})
+	outcome.RecoveredCount++
+	outcome.RecoveredGenerations = append(outcome.RecoveredGenerations, entry.Generation)
+}
+
+// commitFoundFile makes an unknown generation the live one of file.
+func (t *shardTransaction) commitFoundFile(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord) {
 	t.recordGeneration(volume, entry)
 	volume.Live = volume.Live.Union(seqset.Of(entry.Generation))
 	volume.addBytes(entry.SealedSize, 1)
+	file.State, file.VolumeId, file.Generation, file.SealedSize = catalogpb.FileRecord_STATE_COMMITTED, volume.ID, entry.Generation, entry.SealedSize
 	// Packs have no names, so the hash reference is what keeps the file.
-	t.write(makeFileKey(entry.FileId), &catalogpb.FileRecord{
-		State: catalogpb.FileRecord_STATE_COMMITTED, VolumeId: volume.ID, Generation: entry.Generation,
-		SealedSize: entry.SealedSize, HasHashReference: true,
-	})
-	outcome.RecoveredCount++
+	file.HasHashReference = true
+	t.write(makeFileKey(entry.FileId), file)
+}
+
+// mergeDuplicate kills either file's committed generation or entry's, and keeps the file's references. It reports
+// whether merge, which may be nil, applies.
+func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord, merge *wire.Merge) bool {
+	if merge == nil || file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != merge.RecordedVolumeId || file.Generation != merge.RecordedGeneration {
+		return false
+	}
+	// The remaining generation stands for both uploads, so a tombstone of it must not delete the file.
+	file.HasHashReference, file.IsReacknowledged = true, true
+	switch {
+	case merge.KeepsRecorded:
+		// A removal also covers the file's lower generations in the volume.
+		if file.VolumeId == volume.ID && file.Generation < entry.Generation {
+			return false
+		}
+		t.recordGeneration(volume, entry)
+		t.write(makeFileKey(entry.FileId), file)
+	case file.VolumeId == volume.ID && entry.Generation < file.Generation:
+		return false
+	default:
+		t.deleteFile(entry.FileId, file)
+		t.commitFoundFile(volume, entry, file)
+	}
+	return true
 }
 
 func countHolders(volume *Volume, generation uint64) (count int) {
@@ -108,7 +139,7 @@ func countWitnesses(copies []*wire.PeerCopies, generation uint64) (count int) {
 // deleteInheritedFile deletes a file, with its references, if its generation is inherited and at most the tombstone's.
 func (t *shardTransaction) deleteInheritedFile(volume *Volume, tombstone *wire.FileEntry) bool {
 	file := t.readFile(tombstone.FileId)
-	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != volume.ID ||
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != volume.ID || file.IsReacknowledged ||
 		file.Generation > tombstone.Generation || !volume.Inherited.Contains(file.Generation) {
 		return false
 	}

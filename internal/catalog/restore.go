@@ -1,9 +1,8 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -14,26 +13,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// A restore cannot know which generations and placement numbers were issued after its backup, perhaps by another
-// restore of that backup. So it continues from numbers that grow with time faster than a volume uses them.
-const (
-	generationsPerSecond = 1 << 20
-	placementsPerSecond  = 2
-	// minPlacementGap separates a restore's placement numbers from the backup's, whatever the clock says.
-	minPlacementGap = 1 << 16
-)
-
-var numberingOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// CheckRestoreTime returns an error if placement numbers cannot be derived from restoreTime.
-func CheckRestoreTime(restoreTime time.Time) error {
-	limit := numberingOrigin.Add((math.MaxUint32 - 256*minPlacementGap) / placementsPerSecond * time.Second)
-	if restoreTime.Before(numberingOrigin) || restoreTime.After(limit) {
-		return fmt.Errorf("the time is %v; expected a year from %d to %d; set the clock", restoreTime.UTC(), numberingOrigin.Year(), limit.Year())
-	}
-	return nil
-}
-
 // RestoreRoot gives the root state in batch, from a backup or from SeedRoot, the restored cluster's directory.
 func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
 	t := transaction{batch: batch}
@@ -42,31 +21,22 @@ func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
 }
 
 // RestoreShard moves the shard state in an indexed batch, from a backup or from SeedShard, to a new epoch.
-// The files of pinnedFileIDs that the shard has get a hash reference.
-func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time, pinnedFileIDs [][]byte) error {
+func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) error {
 	t := &shardTransaction{transaction: transaction{batch: batch}, meta: &catalogpb.ShardMeta{}}
 	t.read(makeKey(prefixMeta), t.meta)
 	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
 		return err
 	}
-	seconds := uint64(restoreTime.Sub(numberingOrigin) / time.Second)
-	t.meta.Epoch, t.meta.RestoreTimeMs = epoch, restoreTime.UnixMilli()
-	t.meta.GenerationBase = max(seconds*generationsPerSecond, t.meta.GenerationBase+generationsPerSecond)
-	t.meta.PlacementBase = max(uint32(seconds*placementsPerSecond), t.meta.PlacementBase) + minPlacementGap
+	t.meta.Epoch, t.meta.RestoreTimeMs, t.meta.History = epoch, restoreTime.UnixMilli(), &wire.ShardHistory{}
+	t.beginRollback(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
-		if wire.GetVolumeEpoch(volume.ID) == epoch {
-			return fmt.Errorf("epoch %d was used before; restore again to choose another", epoch)
-		}
 		t.restoreVolume(volume)
 		t.write(key, volume.encode())
 		return t.err
 	})
 	if err != nil {
 		return err
-	}
-	for _, fileID := range pinnedFileIDs {
-		t.pinFile(fileID)
 	}
 	t.flush()
 	return t.err
@@ -107,14 +77,14 @@ func FindMissingReferences(reader pebble.Reader, references []*wire.FileReferenc
 	return missing, nil
 }
 
-// restoreVolume cancels the work that was in progress at the backup, whose outcome only the peers know.
+// restoreVolume cancels the work that was in progress in the rolled-back state, whose outcome only the peers know.
 func (t *shardTransaction) restoreVolume(volume *Volume) {
 	// Content that may have been acknowledged after the backup must not return to this volume: a peer would replace its
 	// copy with the new generation, and remove that if the upload were aborted.
 	released := volume.Pending
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
-		holder.Unremoved = holder.Unremoved.Subtract(volume.Live) // An evicted copy may be needed by now.
+		holder.Unremoved = holder.Unremoved.Subtract(volume.Live.Union(volume.Pending)) // An evicted copy may be needed by now.
 		released = released.Union(holder.Unremoved)
 	}
 	for generation := range released.All() {
@@ -133,27 +103,20 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 	}
 }
 
-// skipEarlierNumbers moves a volume past every generation and placement number that an earlier epoch may have issued.
-func (t *shardTransaction) skipEarlierNumbers(volume *Volume) {
-	volume.Unknown = volume.Unknown.Union(seqset.Range(volume.LastGeneration+1, t.meta.GenerationBase+1))
-	volume.LastGeneration = max(volume.LastGeneration, t.meta.GenerationBase)
-	volume.LastPlacement = max(volume.LastPlacement, t.meta.PlacementBase)
-}
-
 // GetRecoveryState returns the generations of a volume, which need not exist, that RecoverVolume may change.
 func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set) {
-	if volume := s.GetVolume(volumeID); volume != nil {
-		return volume.Unknown, volume.Inherited.Intersect(volume.Live)
+	meta := s.GetMeta()
+	if !isRecoverable(meta, volumeID) {
+		return "", ""
 	}
-	if meta := s.GetMeta(); isRecoverable(meta, volumeID) {
-		return seqset.Range(1, meta.GenerationBase+1), ""
-	}
-	return "", ""
+	volume := cmp.Or(s.GetVolume(volumeID), &Volume{})
+	return volume.listUnrecorded(meta.GenerationBase), volume.Inherited.Intersect(volume.Live)
 }
 
-// isRecoverable reports whether a volume is from before the shard's last restore.
+// isRecoverable reports whether a lost history may have written to a volume.
 func isRecoverable(meta *catalogpb.ShardMeta, volumeID uint64) bool {
-	return meta.GenerationBase > 0 && wire.GetVolumeShard(volumeID) == meta.Shard && wire.GetVolumeEpoch(volumeID) != meta.Epoch
+	isCurrent := isOfCurrentTerm(meta, volumeID) || meta.History == nil && wire.GetVolumeTag(volumeID) == meta.Epoch
+	return meta.GenerationBase > 0 && wire.GetVolumeShard(volumeID) == meta.Shard && !isCurrent
 }
 
 // ListVolumeIDs returns the IDs of at most limit volumes, in ascending order from firstID.

@@ -14,9 +14,9 @@ var (
 	lostVolumeID, otherVolumeID = wire.MakeVolumeID(0, 1, 1), wire.MakeVolumeID(0, 1, 2)
 )
 
-func (s *testShard) restore(restoreTime time.Time, pinnedFileIDs ...[]byte) {
+func (s *testShard) restore(restoreTime time.Time) {
 	batch := s.db.NewIndexedBatch()
-	requireSuccess(s.t, RestoreShard(batch, 2, restoreTime, pinnedFileIDs))
+	requireSuccess(s.t, RestoreShard(batch, 2, restoreTime))
 	requireSuccess(s.t, batch.Commit(nil))
 	requireSuccess(s.t, s.Load(s.db))
 }
@@ -108,11 +108,11 @@ func TestSweepKeepsFilesWhoseNamesTheBackupMayLack(t *testing.T) {
 	settle := func(command *wire.SettleReferences) {
 		requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}}).Err)
 	}
-	// File 0 is unconfirmed, file 1 is released in the backup, and the name of file 2 is deleted after the restore.
+	// File 0 is unconfirmed. Any of the files may have been uploaded by hash after the backup.
 	settle(&wire.SettleReferences{Confirmed: references[1:]})
-	shard.restore(testRestoreTime, makeFileID(1))
+	shard.restore(testRestoreTime)
 	settle(&wire.SettleReferences{Removed: references})
-	if !shard.isCommitted(0) || !shard.isCommitted(1) || shard.isCommitted(2) {
-		t.Fatalf("committed are %v, %v and %v; expected the first two", shard.isCommitted(0), shard.isCommitted(1), shard.isCommitted(2))
+	if !shard.isCommitted(0) || !shard.isCommitted(1) || !shard.isCommitted(2) {
+		t.Fatalf("committed are %v, %v and %v; expected all", shard.isCommitted(0), shard.isCommitted(1), shard.isCommitted(2))
 	}
 }

@@ -106,6 +106,7 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 	}
 	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
 	result := t.applyCommand(command)
+	t.countChange()
 	t.flush()
 	return result, t.err
 }
@@ -132,8 +133,12 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		t.updateCopies(command.UpdateCopies)
 	case *catalogpb.ShardCommand_RecoverVolume:
 		result = t.recoverVolume(command.RecoverVolume)
+	case *catalogpb.ShardCommand_History:
+		result = t.applyHistoryCommand(command.History)
 	case *catalogpb.ShardCommand_Name:
-		result = t.applyNameCommand(command.Name)
+		if result = t.applyNameCommand(command.Name); result.Name != nil {
+			result.Name.MayLackNames = t.meta.History.GetMayLackNames()
+		}
 	case *catalogpb.ShardCommand_Batch:
 		result.Batch = make([]Result, len(command.Batch.Commands))
 		for index, inner := range command.Batch.Commands {
@@ -222,6 +227,7 @@ func (t *shardTransaction) editVolume(id uint64) *Volume {
 		t.editedVolumes = map[uint64]*Volume{}
 	}
 	volume.Version++
+	t.skipEarlierPlacements(volume)
 	t.editedVolumes[id] = volume
 	return volume
 }

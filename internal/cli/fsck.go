@@ -40,7 +40,7 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
 		}
 		report, err := run.CheckFiles(ctx, options)
 		if err == nil && checksNames {
-			report.NameReport, err = run.CheckNames(ctx, false)
+			report.NameReport, err = run.CheckNames(ctx, false, report.Findings)
 		}
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
 	flags.IntVar(&options.Limit, "limit", 1000, "most files to list")
 	flags.Var(&options.After, "after", "list the files after an earlier run's next_cursor")
 	flags.BoolVar(&options.Verify, "verify", false, "read back every copy on an online peer; bad copies stop counting")
-	flags.BoolVar(&checksNames, "names", false, "also check that every S3 name has its file and reference")
+	flags.BoolVar(&checksNames, "names", false, "also check that every S3 name has its file and reference, and name the listed files")
 	return command
 }
 
@@ -62,6 +62,9 @@ func describeCheck(report *operator.CheckReport) string {
 	var text strings.Builder
 	for _, finding := range report.Findings {
 		fmt.Fprintf(&text, "%s  %s\n", finding.FileID, strings.Join(finding.Problems, ","))
+		for _, name := range finding.Names {
+			fmt.Fprintf(&text, "  %q\n", name)
+		}
 	}
 	if report.NextCursor != "" {
 		fmt.Fprintf(&text, "for the next page, pass --after %s\n", report.NextCursor)
@@ -71,6 +74,13 @@ func describeCheck(report *operator.CheckReport) string {
 		fmt.Fprintf(&text, ", %d %s", report.ProblemCounts[problem], problem)
 	}
 	text.WriteString("\n")
+	if report.RecoveringShards > 0 {
+		fmt.Fprintf(&text, "%d shards went back in time and may lack files; run holdfast recover\n", report.RecoveringShards)
+	}
+	if report.UnrecordedCopies > 0 {
+		fmt.Fprintf(&text, "%d peers list at least %d copies that the catalog has no record of; run holdfast recover\n",
+			len(report.UnrecordedPeers), report.UnrecordedCopies)
+	}
 	if report.UnreferencedNames > 0 {
 		fmt.Fprintf(&text, "%d names lack their references; run holdfast recover\n", report.UnreferencedNames)
 	}
@@ -81,12 +91,12 @@ func getCheckError(report *operator.CheckReport) error {
 	if count := report.ProblemCounts[wire.ProblemLost] + report.ProblemCounts[wire.ProblemUnreachable] + report.DanglingNames; count > 0 {
 		return cliutil.WithExitCode(cliutil.ExitUnreadable, fmt.Errorf("%d files or names cannot be read", count))
 	}
-	problemCount := report.UnreferencedNames
+	problemCount := report.UnreferencedNames + report.UnrecordedCopies + report.RecoveringShards
 	for _, count := range report.ProblemCounts {
 		problemCount += count
 	}
 	if problemCount > 0 {
-		return cliutil.WithExitCode(cliutil.ExitDegraded, fmt.Errorf("every file is readable, but there are %d problems", problemCount))
+		return cliutil.WithExitCode(cliutil.ExitDegraded, fmt.Errorf("every recorded file is readable, but there are %d problems", problemCount))
 	}
 	return nil
 }

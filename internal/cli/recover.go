@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,19 +15,20 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	var minCopies int
+	var options operator.RecoveryOptions
+	var listPath string
 	command := newOperatorCommand(&cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild file records from the peers' packs after a restore",
-		Long: `Record the files that the online peers have and the restored catalog lacks, and delete those that the peers'
-tombstones cover. A gateway reads and verifies each file first. Run it again as more peers come online.
+		Short: "Rebuild file records from the peers' packs after a restore or a start from old disks",
+		Long: `Record the files that the online peers have and the catalog has lost, merge duplicates, and delete the files that the
+peers' tombstones cover. A gateway reads and verifies each file first. Run it again as more peers come online.
 
 Exit code 8 means that something was left unrecorded; its copies are kept.`,
 	}, func(ctx context.Context, run *operatorRun) error {
-		if minCopies < 1 {
-			return cliutil.UsageErrorf("--min-copies is %d; expected at least 1", minCopies)
+		if options.MinCopies < 1 {
+			return cliutil.UsageErrorf("--min-copies is %d; expected at least 1", options.MinCopies)
 		}
-		report, err := run.Recover(ctx, minCopies)
+		report, err := recoverWithList(ctx, run, options, listPath)
 		if err != nil {
 			return err
 		}
@@ -34,21 +37,48 @@ Exit code 8 means that something was left unrecorded; its copies are kept.`,
 		}
 		return cliutil.WithExitCode(cliutil.ExitDegraded, errors.New("the recovery is incomplete"))
 	})
-	command.Flags().IntVar(&minCopies, "min-copies", 2, "peers that must list a file; with 1, a single peer can bring back a deleted file")
+	command.Flags().IntVar(&options.MinCopies, "min-copies", 2, "peers that must list a file; with 1, a single peer can bring back a deleted file")
+	command.Flags().StringVar(&listPath, "file-list", "", "append each recovered file's SHA-256, size and file ID to this `FILE`; the report lists the first 1,000")
 	return command
+}
+
+func formatRecoveredFile(file operator.RecoveredFile) string {
+	return fmt.Sprintf("%s %d %s\n", cmp.Or(file.SHA256, "-"), file.Size, file.FileID)
+}
+
+// recoverWithList appends the recovered files to listPath, unless that is empty.
+func recoverWithList(ctx context.Context, run *operatorRun, options operator.RecoveryOptions, listPath string) (*operator.RecoveryReport, error) {
+	if listPath == "" {
+		return run.Recover(ctx, options)
+	}
+	list, err := os.OpenFile(listPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("--file-list: %w", err)
+	}
+	options.OnFile = func(file operator.RecoveredFile) error {
+		_, err := list.WriteString(formatRecoveredFile(file))
+		return err
+	}
+	report, err := run.Recover(ctx, options)
+	return report, errors.Join(err, list.Close())
 }
 
 func describeRecovery(report *operator.RecoveryReport) string {
 	var text strings.Builder
+	for _, file := range report.FirstRecoveredFiles {
+		text.WriteString(formatRecoveredFile(file))
+	}
 	fmt.Fprintf(&text, "%d files recovered and %d deleted, from %d volumes on %d peers\n", report.RecoveredFiles, report.DeletedFiles, report.Volumes, report.PeersListed)
 	for _, line := range []struct {
 		count   int64
 		meaning string
 	}{
+		{report.MergedFiles, "duplicates were merged"},
+		{report.AwaitedPeers, "unexpired peers are not inventoried, so absent hashes get 503; run recover again when they return"},
 		{report.PeersFailed, "peers failed to list their packs; run recover again"},
 		{report.UnconfirmedFiles, "files are on too few online peers; run recover again later, or with --min-copies 1"},
 		{report.UnverifiedFiles, "files could not be read back and verified"},
-		{report.DuplicateFiles, "files are recorded in another volume; these extra copies are outside the copy limit"},
+		{report.DuplicateFiles, "duplicates could not be merged yet, and are outside the copy limit; run recover again later"},
 		{report.WrongShardFiles, "files belong to no shard; restore again with the lost cluster's --shards"},
 		{report.UnreferencedNames, "names were given their missing references"},
 	} {

@@ -39,6 +39,17 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	if err := group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
+	if response, err := c.readLocation(group, request.FileId); err != nil || response.Found {
+		return response, err
+	}
+	leader := c.getLeader(request.Shard)
+	if leader == nil {
+		return nil, c.makeRedirect(request.Shard)
+	}
+	if err := leader.ConfirmFileAbsence(request.FileId); err != nil {
+		return nil, err
+	}
+	// A recovery may have recorded the file, and ended, since the first read.
 	return c.readLocation(group, request.FileId)
 }
 

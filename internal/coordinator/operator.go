@@ -29,6 +29,9 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.RecoverVolume, (*shardleader.Leader).RecoverVolume)
 	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
 	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)
+	handleOnLeader(c, mux, wire.GetRecoveryStatus, (*shardleader.Leader).GetRecoveryStatus)
+	handleOnLeader(c, mux, wire.FinishRecovery, (*shardleader.Leader).FinishRecovery)
+	handleOnLeader(c, mux, wire.PinFiles, (*shardleader.Leader).PinFiles)
 }
 
 func (c *coordinator) findGroup(groupID uint32) (*consensus.Group, error) {
@@ -108,7 +111,7 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Finish
 			return err
 		}
 	}
-	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs), request.PinnedFileIds)
+	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs))
 }
 
 func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
@@ -125,7 +128,7 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 
 func (c *coordinator) findPeers(_ context.Context, request *wire.FindPeersRequest) (*wire.FindPeersResponse, error) {
 	current := c.getRoster()
-	if current == nil {
+	if _, root := c.getConfirmedRoot(); current == nil || root.Directory == nil {
 		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
 	}
 	response := &wire.FindPeersResponse{}

@@ -22,12 +22,20 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ReportCopies, (*shardleader.Leader).ReportCopies)
 	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
 	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
-	handleOnLeader(c, mux, wire.ListCopies, (*shardleader.Leader).ListCopies)
+	handleOnLeader(c, mux, wire.ListCopies, listCopies)
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, (*shardleader.Leader).GetNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
 	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
+}
+
+func listCopies(leader *shardleader.Leader, ctx context.Context, request *wire.LookupRequest) (*wire.ListCopiesResponse, error) { //nolint:revive // The order is that of a method expression.
+	response, err := leader.ListCopies(ctx, request)
+	if err == nil && !response.Found {
+		err = leader.ConfirmFileAbsence(request.FileId)
+	}
+	return response, err
 }
 
 // handleOnLeader serves a method with the leader of the request's shard, and redirects it on other replicas.
@@ -44,9 +52,7 @@ func handleOnLeader[Request, Response any, Pointer interface {
 			}
 		}
 		shard := Pointer(request).GetShard()
-		c.mutex.RLock()
-		leader := c.leaders[shard]
-		c.mutex.RUnlock()
+		leader := c.getLeader(shard)
 		if leader == nil {
 			return nil, c.makeRedirect(shard)
 		}
@@ -71,6 +77,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
+		CountGateways: c.countGateways,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
@@ -78,6 +85,18 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); close(redirecting) })
 	leader.Run(ctx)
 	<-redirecting
+}
+
+func (c *coordinator) countGateways() int {
+	_, root := c.getRoot()
+	return len(root.Directory.GetGatewayAddresses())
+}
+
+// getLeader returns nil unless this coordinator leads the shard.
+func (c *coordinator) getLeader(shard uint32) *shardleader.Leader {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.leaders[shard]
 }
 
 func (c *coordinator) setLeader(shard uint32, leader *shardleader.Leader) {

@@ -104,9 +104,12 @@ func (c *testCluster) replacePeer(name string, handler link.Caller) *link.Conn {
 	return conn
 }
 
-func (c *testCluster) listVolumeIDs() (volumeIDs []uint64) {
+// listVolumeIDs returns the first 64 volume IDs of the term that stored a file in a cluster of one shard.
+func (c *testCluster) listVolumeIDs(file testFile) (volumeIDs []uint64) {
+	location, err := wire.Lookup.Call(c.t.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.LookupRequest{FileId: c.decodeFileID(file)})
+	c.require(err)
 	for counter := range uint64(64) {
-		volumeIDs = append(volumeIDs, wire.MakeVolumeID(0, c.Client().GetDirectory().Epoch, counter+1))
+		volumeIDs = append(volumeIDs, wire.MakeVolumeID(0, wire.GetVolumeTag(location.VolumeId), counter+1))
 	}
 	return volumeIDs
 }
@@ -122,7 +125,7 @@ func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
 		file := cluster.upload(makeContent(70_000))
 		files, holders = append(files, file), append(holders, cluster.waitForHolders(file, "online", 3))
 	}
-	name, mock := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs()}
+	name, mock := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs(files[0])}
 	cluster.replacePeer(name, mock.newMux())
 	cluster.waitForPeersOnline(6)
 	for range 4 {

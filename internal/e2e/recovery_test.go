@@ -207,7 +207,7 @@ func TestRecoverWithoutBackupResistsOneLyingPeer(t *testing.T) {
 	files := []testFile{cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(200_000))}
 	deleted := cluster.uploadToAll(makeContent(1000))
 	cluster.deleteFromDisks(deleted, 0)
-	peers, volumeIDs := cluster.listNodes(localcluster.RolePeer), cluster.listVolumeIDs()[:3]
+	peers, volumeIDs := cluster.listNodes(localcluster.RolePeer), cluster.listVolumeIDs(files[0])[:3]
 	cluster.destroyCoordinators()
 	cluster.forNodes(cluster.KillNode, peers[2:]...)
 	cluster.replacePeer(peers[0], newForgingMux(volumeIDs, cluster.decodeFileID(files[0]), cluster.decodeFileID(files[1])))

@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,7 @@ type copyJob struct {
 
 	mutex       sync.Mutex
 	generations []uint64
+	digests     map[uint64][]byte
 	failure     error
 }
 
@@ -61,7 +64,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	defer cancel()
 	defer context.AfterFunc(g.ctx, cancel)()
 	job := &copyJob{
-		gateway: g, shard: shards[shardIndex], request: request, abort: cancel,
+		gateway: g, shard: shards[shardIndex], request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
 	}
 
@@ -82,7 +85,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	}
 	_ = files.Wait() // Failures are in job.failure.
 
-	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load()}
+	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
 	}
@@ -112,7 +115,8 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		writer.isStaged, writer.isBackground = request.Staged, true
 	}
 	fetcher := g.newFetcher(&location{id: id, size: size})
-	err := transferParts(ctx, size, nil, func(ctx context.Context, index int64) error {
+	var digest hash.Hash
+	transferPart := func(ctx context.Context, index int64) error {
 		chunks := getSegmentChunks(index, size)
 		length := chunks.getSealedLength(size)
 		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
@@ -120,6 +124,11 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		}
 		defer g.copyBuffers.Release(length)
 		sealed, err := j.readChunks(ctx, fetcher, file, chunks)
+		if err == nil && digest != nil {
+			var plain []byte
+			plain, err = fetcher.cipher.Open(nil, sealed, chunks.first)
+			digest.Write(plain)
+		}
 		if err != nil || writer == nil {
 			return err
 		}
@@ -130,8 +139,21 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 			j.abort()
 		}
 		return err
-	})
-	if err != nil || writer == nil {
+	}
+	if request.ComputesSha256 && writer == nil {
+		// A hash needs the parts in order.
+		digest = sha256.New()
+		for index := int64(0); index*wire.PartSize < file.SealedSize; index++ {
+			if err := transferPart(ctx, index); err != nil {
+				return err
+			}
+		}
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		j.digests[file.Generation] = digest.Sum(nil)
+		return nil
+	}
+	if err := transferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
 		return err
 	}
 	return writer.checkSynced()

@@ -24,7 +24,9 @@ type readResult struct {
 	value []byte
 	// cursor is nil if the value must not be cached.
 	cursor *wire.NameCursor
-	err    error
+	// mayLackNames means that an empty value proves nothing.
+	mayLackNames bool
+	err          error
 }
 
 // readRecord decodes the current value of key into record, and reports whether the key exists.
@@ -58,7 +60,7 @@ func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
 	}
 	for index := range results {
 		if results[index].err = err; err == nil {
-			results[index] = readResult{value: response.Values[index], cursor: response.Cursor}
+			results[index] = readResult{value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames}
 		}
 	}
 	return results

@@ -44,7 +44,7 @@ func (s *shard) setBucket(ctx context.Context, bucket string, record *wire.Bucke
 	return proto.Equal(result.GetBucket(), record), err
 }
 
-// readBucket returns the authoritative record, which comes with ErrNoBucket if the bucket does not exist.
+// readBucket returns the authoritative record, which comes with ErrNoBucket or errMayLackNames if the bucket does not exist.
 func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.BucketRecord, shards []*shard, err error) {
 	if err := ValidateBucket(bucket); err != nil {
 		return nil, nil, err
@@ -53,9 +53,10 @@ func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.Buc
 		return nil, nil, err
 	}
 	record = &wire.BucketRecord{}
-	if _, err = shards[0].readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record); err == nil && !isExisting(record) {
+	result := shards[0].readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket))
+	if _, err = result.decodeInto(record); err == nil && !isExisting(record) {
 		s.knownBuckets.Delete(bucket)
-		err = fmt.Errorf("%w: %q", ErrNoBucket, bucket)
+		err = confirmAbsence(fmt.Errorf("%w: %q", ErrNoBucket, bucket), result.mayLackNames)
 	}
 	return record, shards, err
 }
@@ -101,7 +102,7 @@ func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 		record, shards, err := s.readBucket(ctx, bucket)
 		if err == nil {
 			return fmt.Errorf("%w: %q", ErrBucketExists, bucket)
-		} else if !errors.Is(err, ErrNoBucket) {
+		} else if !errors.Is(err, ErrNoBucket) && !errors.Is(err, errMayLackNames) {
 			return err
 		}
 		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)

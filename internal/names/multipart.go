@@ -60,9 +60,10 @@ func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Up
 		return nil, err
 	}
 	upload := &Upload{}
-	found, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID), upload)
+	result := shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID))
+	found, err := result.decodeInto(upload)
 	if err == nil && !found {
-		err = s.explainAbsence(ctx, shard, name.Bucket, newNoUploadError(name, uploadID))
+		err = s.explainAbsence(ctx, shard, name.Bucket, confirmAbsence(newNoUploadError(name, uploadID), result.mayLackNames))
 	}
 	return upload, err
 }

@@ -261,9 +261,9 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 				return nil, err
 			}
 		case wire.NameResult_STATUS_NO_OBJECT:
-			return nil, fmt.Errorf("%w: %v", ErrNoObject, name)
+			return nil, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.MayLackNames)
 		case wire.NameResult_STATUS_NO_UPLOAD:
-			return nil, newNoUploadError(name, change.UploadId)
+			return nil, confirmAbsence(newNoUploadError(name, change.UploadId), result.MayLackNames)
 		case wire.NameResult_STATUS_CONDITION_FAILED:
 			return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
 		default:

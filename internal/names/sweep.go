@@ -143,6 +143,9 @@ func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fil
 		command := &wire.SettleReferences{Confirmed: entries}
 		for index, group := range groups {
 			aborted, err := shards[index].abortReferences(ctx, cutoff, group)
+			if err == nil {
+				err = s.pinFilesOfLostNames(ctx, shards[index], fileShard, aborted)
+			}
 			if err != nil {
 				return err
 			}

@@ -22,16 +22,18 @@ func (c claim) makeEntry() *wire.FileEntry {
 	return &wire.FileEntry{FileId: c.fileID[:], Generation: c.generation, SealedSize: c.sealedSize}
 }
 
-// evidence is what the peers list for one volume. Nothing in it is verified.
+// evidence is what the peers list for one volume. Their claims are not verified.
 type evidence struct {
 	// witnesses maps each claim to the peers that make it.
 	witnesses map[claim][]uint64
 	// tombstones has, for each file, the generation of each peer's tombstone.
 	tombstones map[crypt.FileID][]uint64
+	// digests has the SHA-256 of each generation that passed verification.
+	digests map[uint64][]byte
 }
 
 func newEvidence() *evidence {
-	return &evidence{witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]uint64{}}
+	return &evidence{witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]uint64{}, digests: map[uint64][]byte{}}
 }
 
 // addListing adds one peer's claims. A pack has one entry for each file, so any further ones are ignored.

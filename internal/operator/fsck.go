@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -51,6 +52,8 @@ type Finding struct {
 	FileID   string   `json:"file_id"`
 	VolumeID string   `json:"volume_id"`
 	Problems []string `json:"problems"`
+	// Names are the first maxFindingNames names of the file. Only CheckNames sets them.
+	Names []string `json:"names,omitempty"`
 }
 
 // CheckReport has the counts of the whole catalog, and one page of findings.
@@ -60,6 +63,12 @@ type CheckReport struct {
 	Findings      []Finding        `json:"findings"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor"`
+	// UnrecordedCopies are on online peers, and the catalog has no record of their generations.
+	UnrecordedCopies int64 `json:"unrecorded_copies"`
+	// UnrecordedPeers are the peers that list them. Their claims are not verified.
+	UnrecordedPeers []string `json:"unrecorded_peers,omitempty"`
+	// RecoveringShards went back in time, and may still lack names or files.
+	RecoveringShards int64 `json:"recovering_shards"`
 	NameReport
 }
 
@@ -74,12 +83,16 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 	if err != nil {
 		return nil, err
 	}
-	return checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
+	report, err := checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
 		if options.Verify {
 			return link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
 		}
 		return s.getShardLeader(shard)
 	})
+	if err == nil && directory.HasCatalogVersion(wire.CatalogVersion2) {
+		err = s.checkRecovery(ctx, directory, report)
+	}
+	return report, err
 }
 
 func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
@@ -117,7 +130,26 @@ func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, l
 		report.NextCursor = Cursor{last.VolumeId, last.File.Generation}.String()
 	}
 	for _, finding := range findings {
-		report.Findings = append(report.Findings, Finding{hex.EncodeToString(finding.File.FileId), fmt.Sprintf("%016x", finding.VolumeId), finding.Problems})
+		report.Findings = append(report.Findings, Finding{
+			FileID: hex.EncodeToString(finding.File.FileId), VolumeID: fmt.Sprintf("%016x", finding.VolumeId), Problems: finding.Problems,
+		})
 	}
 	return report, nil
+}
+
+// checkRecovery adds to report what the shards have lost, as the peers' latest inventories show it.
+func (s *Session) checkRecovery(ctx context.Context, directory *wire.Directory, report *CheckReport) error {
+	statuses, err := s.listRecoveryStatuses(ctx, directory.Settings.ShardCount)
+	for _, status := range statuses {
+		if status.History.GetMayLackFiles() {
+			report.RecoveringShards++
+		}
+		for peerID, count := range status.UnrecordedCopyCounts {
+			report.UnrecordedCopies += count
+			report.UnrecordedPeers = append(report.UnrecordedPeers, fmt.Sprintf("%016x", peerID))
+		}
+	}
+	slices.Sort(report.UnrecordedPeers)
+	report.UnrecordedPeers = slices.Compact(report.UnrecordedPeers)
+	return err
 }

@@ -17,6 +17,8 @@ const (
 	namePageSize = 1000
 	// maxListedNames bounds NameReport.FirstDanglingNames.
 	maxListedNames = 1000
+	// maxFindingNames bounds Finding.Names.
+	maxFindingNames = 100
 )
 
 // NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,
@@ -35,15 +37,21 @@ type nameCheck struct {
 	shardCount   uint32
 	shouldRepair bool
 	report       NameReport
+	// findings is keyed by hexadecimal file ID.
+	findings map[string]*Finding
 }
 
 // CheckNames looks up the reference of every object and uploaded part. With shouldRepair, it adds the missing ones.
-func (s *Session) CheckNames(ctx context.Context, shouldRepair bool) (NameReport, error) {
+// It sets the Names of findings.
+func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []Finding) (NameReport, error) {
 	directory, err := s.GetDirectory(ctx)
 	if err != nil {
 		return NameReport{}, err
 	}
-	check := &nameCheck{Session: s, shardCount: directory.Settings.ShardCount, shouldRepair: shouldRepair}
+	check := &nameCheck{Session: s, shardCount: directory.Settings.ShardCount, shouldRepair: shouldRepair, findings: map[string]*Finding{}}
+	for index := range findings {
+		check.findings[findings[index].FileID] = &findings[index]
+	}
 	for shard := range check.shardCount {
 		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_PARTS} {
 			request := &wire.ScanNamesRequest{Shard: shard, Prefix: wire.MakeNameKey(table), Limit: namePageSize}
@@ -79,6 +87,9 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 		if err != nil {
 			return err
 		}
+		if finding := c.findings[fileID.String()]; finding != nil && len(finding.Names) < maxFindingNames {
+			finding.Names = append(finding.Names, describeName(page.Keys[index]))
+		}
 		shard := wire.GetFileShard(fileID, c.shardCount)
 		if requests[shard] == nil {
 			requests[shard] = &wire.CheckReferencesRequest{Shard: shard}
@@ -112,15 +123,18 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 }
 
 func (c *nameCheck) addDanglingName(key []byte) {
-	if c.report.DanglingNames++; c.report.DanglingNames > maxListedNames {
-		return
+	if c.report.DanglingNames++; c.report.DanglingNames <= maxListedNames {
+		c.report.FirstDanglingNames = append(c.report.FirstDanglingNames, describeName(key))
 	}
-	name := strings.Replace(string(key[1:]), "\x00", "/", 1)
+}
+
+// describeName formats a key of the table of objects or of parts.
+func describeName(key []byte) string {
 	if key[0] == byte(wire.NameTable_NAME_TABLE_PARTS) {
 		uploadID, _, _ := strings.Cut(string(key[1:len(key)-2]), "\x00")
-		name = "a part of upload " + uploadID
+		return "a part of upload " + uploadID
 	}
-	c.report.FirstDanglingNames = append(c.report.FirstDanglingNames, name)
+	return strings.Replace(string(key[1:]), "\x00", "/", 1)
 }
 
 func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, reference *wire.FileReference) error {

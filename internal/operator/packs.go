@@ -87,10 +87,12 @@ func (r *recovery) verifyClaims(ctx context.Context, volumeID uint64, listed *ev
 			}
 			batchBytes += next.sealedSize
 		}
-		passed := r.readFiles(ctx, &wire.CopyFilesRequest{VolumeId: volumeID, Files: makeEntries(candidates[:count]), SourcePeerIds: sourcePeerIDs}, batchBytes)
+		request := &wire.CopyFilesRequest{VolumeId: volumeID, Files: makeEntries(candidates[:count]), SourcePeerIds: sourcePeerIDs, ComputesSha256: true}
+		response := r.readFiles(ctx, request, batchBytes)
+		passed := seqset.Set(response.GetGenerations())
 		for _, c := range candidates[:count] {
 			if passed.Contains(c.generation) && (len(verified) == 0 || verified[len(verified)-1].generation != c.generation) {
-				verified = append(verified, c)
+				verified, listed.digests[c.generation] = append(verified, c), response.Sha256[c.generation]
 			}
 		}
 		candidates = candidates[count:]
@@ -98,8 +100,8 @@ func (r *recovery) verifyClaims(ctx context.Context, volumeID uint64, listed *ev
 	return verified
 }
 
-// readFiles returns the generations that a gateway verified.
-func (r *recovery) readFiles(ctx context.Context, request *wire.CopyFilesRequest, batchBytes int64) seqset.Set {
+// readFiles returns the result of a gateway's verification, or nil.
+func (r *recovery) readFiles(ctx context.Context, request *wire.CopyFilesRequest, batchBytes int64) *wire.CopyFilesResponse {
 	// Starting at another source in each volume spreads the reads over the peers.
 	start := int(request.VolumeId % uint64(len(request.SourcePeerIds)))
 	request.SourcePeerIds = slices.Concat(request.SourcePeerIds[start:], request.SourcePeerIds[:start])
@@ -117,7 +119,7 @@ func (r *recovery) readFiles(ctx context.Context, request *wire.CopyFilesRequest
 		if response.Failure != "" {
 			r.logger.Warn("file not verified", "volume", fmt.Sprintf("%016x", request.VolumeId), "error", response.Failure)
 		}
-		return seqset.Set(response.Generations)
+		return response
 	}
-	return ""
+	return nil
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -25,7 +27,26 @@ const (
 	// peerSettleTime is how long the number of online peers must be constant before they are listed.
 	peerSettleTime   = 500 * time.Millisecond
 	progressInterval = 5 * time.Second
+	// maxRecoveryPasses bounds the repetitions of a run during which a shard records a rollback.
+	maxRecoveryPasses = 3
+	// maxReportedFiles bounds RecoveryReport.FirstRecoveredFiles.
+	maxReportedFiles = 1000
 )
+
+// RecoveredFile identifies a file that Recover recorded. SHA256 is empty if a gateway of release 1 verified it.
+type RecoveredFile struct {
+	SHA256 string `json:"sha256"`
+	Size   int64  `json:"size"`
+	FileID string `json:"file_id"`
+}
+
+// RecoveryOptions configures Recover.
+type RecoveryOptions struct {
+	// MinCopies is the number of online peers that must list a file.
+	MinCopies int
+	// OnFile, if not nil, receives every recovered file, one call at a time. Its error ends the run.
+	OnFile func(RecoveredFile) error
+}
 
 // RecoveryReport counts what one run of Recover found.
 type RecoveryReport struct {
@@ -34,14 +55,19 @@ type RecoveryReport struct {
 	PeersFailed    int64 `json:"peers_failed"`
 	Volumes        int64 `json:"volumes"`
 	RecoveredFiles int64 `json:"recovered_files"`
-	// DeletedFiles were in the catalog, and the peers' tombstones show that they were deleted before the restore.
+	// DeletedFiles were in the catalog, and the peers' tombstones show that they were deleted in the lost history.
 	DeletedFiles int64 `json:"deleted_files"`
+	// MergedFiles had copies under two generations, of which one was removed.
+	MergedFiles int64 `json:"merged_files"`
+	// AwaitedPeers are unexpired and not inventoried. Until there are none, an absent hash is answered with 503.
+	AwaitedPeers int64 `json:"awaited_peers"`
 	// The files of the next four counts are not recorded, and their copies are kept.
 	UnconfirmedFiles int64 `json:"unconfirmed_files"`
 	UnverifiedFiles  int64 `json:"unverified_files"`
 	DuplicateFiles   int64 `json:"duplicate_files"`
 	WrongShardFiles  int64 `json:"wrong_shard_files"`
 	NameReport
+	FirstRecoveredFiles []RecoveredFile `json:"first_recovered_files,omitempty"`
 }
 
 // IsComplete reports whether everything that the online peers have is recorded.
@@ -54,56 +80,105 @@ type recovery struct {
 	*Session
 	directory *wire.Directory
 	view      *presence.View
-	minCopies int
+	RecoveryOptions
 
 	mutex sync.Mutex
-	// peersByVolume has the peers with a copy or a tombstone in each volume of an earlier epoch.
+	// peersByVolume has the peers with a copy or a tombstone in each volume.
 	peersByVolume map[uint64][]uint64
 	failedPeerIDs map[uint64]bool
 	// reports has the latest counts of each volume.
 	reports      map[uint64]RecoveryReport
+	firstFiles   []RecoveredFile
 	lastProgress time.Time
 }
 
-// Recover records the files of earlier epochs that at least minCopies online peers list and that pass verification,
-// and deletes those that the peers' tombstones cover.
-func (s *Session) Recover(ctx context.Context, minCopies int) (*RecoveryReport, error) {
+// Recover records the files of lost histories that enough online peers list and that pass verification, merges
+// duplicates, and deletes the files that the peers' tombstones cover.
+func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*RecoveryReport, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if !directory.HasCatalogVersion(wire.CatalogVersion2) {
+		return nil, link.Errorf(link.CodeUnavailable, "recover needs catalog version %d; upgrade every coordinator first", wire.CatalogVersion2)
+	}
 	r := &recovery{
-		Session: s, directory: directory, view: presence.NewView(s.pool, nil), minCopies: minCopies, lastProgress: time.Now(),
+		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),
 		peersByVolume: map[uint64][]uint64{}, failedPeerIDs: map[uint64]bool{}, reports: map[uint64]RecoveryReport{},
 	}
 	defer r.view.Close()
+	for pass := 1; ; pass++ {
+		report, err := r.runPass(ctx)
+		if link.GetCode(err) != link.CodeAborted || pass == maxRecoveryPasses {
+			return report, err
+		}
+		s.logger.Info("starting again", "reason", err)
+		clear(r.peersByVolume)
+		clear(r.failedPeerIDs)
+	}
+}
+
+// listRecoveryStatuses returns each shard's status, by index.
+func (s *Session) listRecoveryStatuses(ctx context.Context, shardCount uint32) (statuses []*wire.RecoveryStatus, err error) {
+	for shard := range shardCount {
+		status, err := wire.GetRecoveryStatus.Call(ctx, s.getShardLeader(shard), &wire.ShardRequest{Shard: shard})
+		if err != nil {
+			return nil, fmt.Errorf("recovery status of shard %d: %w", shard, err)
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses, nil
+}
+
+// runPass fails with link.CodeAborted if a shard records a rollback meanwhile.
+func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	peerIDs, err := r.waitForPeers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := r.listRecoveryStatuses(ctx, r.directory.Settings.ShardCount)
 	if err != nil {
 		return nil, err
 	}
 	r.listVolumes(ctx, peerIDs)
 	volumeIDs := slices.Sorted(maps.Keys(r.peersByVolume))
-	s.logger.Info("peers listed", "peers", len(peerIDs), "volumes", len(volumeIDs))
-	if err := r.recoverVolumes(ctx, volumeIDs); err != nil {
+	r.logger.Info("peers listed", "peers", len(peerIDs), "volumes", len(volumeIDs))
+	if err := r.recoverVolumes(ctx, volumeIDs, false); err != nil {
 		return nil, err
 	}
 	// Content that moved to another volume is a duplicate until the tombstones of its first volume are recorded.
-	if err := r.recoverVolumes(ctx, slices.DeleteFunc(volumeIDs, func(id uint64) bool { return r.reports[id].DuplicateFiles == 0 })); err != nil {
+	if err := r.recoverVolumes(ctx, slices.DeleteFunc(volumeIDs, func(id uint64) bool { return r.reports[id].DuplicateFiles == 0 }), true); err != nil {
 		return nil, err
 	}
-	total := &RecoveryReport{PeersListed: int64(len(peerIDs)), PeersFailed: int64(len(r.failedPeerIDs)), Volumes: int64(len(r.reports))}
+	total := &RecoveryReport{
+		PeersListed: int64(len(peerIDs)), PeersFailed: int64(len(r.failedPeerIDs)), Volumes: int64(len(r.reports)), FirstRecoveredFiles: r.firstFiles,
+	}
 	for _, report := range r.reports {
 		total.RecoveredFiles += report.RecoveredFiles
 		total.DeletedFiles += report.DeletedFiles
+		total.MergedFiles += report.MergedFiles
 		total.UnconfirmedFiles += report.UnconfirmedFiles
 		total.UnverifiedFiles += report.UnverifiedFiles
 		total.DuplicateFiles += report.DuplicateFiles
 		total.WrongShardFiles += report.WrongShardFiles
 	}
-	total.NameReport, err = s.CheckNames(ctx, true)
-	return total, errors.Join(err, ctx.Err())
+	if total.NameReport, err = r.CheckNames(ctx, true, nil); err != nil {
+		return nil, err
+	}
+	// A peer that stays online and fails must not prolong the recovery for ever. Its files have other holders.
+	onlinePeerIDs := r.view.ListOnlinePeers()
+	peerIDs = slices.DeleteFunc(slices.Clone(peerIDs), func(id uint64) bool { return r.failedPeerIDs[id] && !slices.Contains(onlinePeerIDs, id) })
+	for shard, status := range statuses {
+		progress := &wire.RecoveryProgress{Shard: uint32(shard), RollbackTimeMs: status.History.GetRollbackTimeMs(), InventoriedPeerIds: peerIDs}
+		if status, err = wire.FinishRecovery.Call(ctx, r.getShardLeader(progress.Shard), progress); err != nil {
+			return nil, fmt.Errorf("finish the recovery of shard %d: %w", shard, err)
+		}
+		total.AwaitedPeers = max(total.AwaitedPeers, status.AwaitedPeerCount)
+	}
+	return total, nil
 }
 
+// waitForPeers returns the online peers once their number is steady.
 func (r *recovery) waitForPeers(ctx context.Context) (peerIDs []uint64, err error) {
 	changeTime := time.Now()
 	err = r.waitUntil(ctx, r.timeout+peerSettleTime, func() error {
@@ -160,9 +235,7 @@ func (r *recovery) listVolumes(ctx context.Context, peerIDs []uint64) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			for _, volumeID := range slices.Compact(response.VolumeIds) {
-				if wire.GetVolumeEpoch(volumeID) != r.directory.Epoch {
-					r.peersByVolume[volumeID] = append(r.peersByVolume[volumeID], peerID)
-				}
+				r.peersByVolume[volumeID] = append(r.peersByVolume[volumeID], peerID)
 			}
 			return nil
 		})
@@ -170,12 +243,12 @@ func (r *recovery) listVolumes(ctx context.Context, peerIDs []uint64) {
 	_ = calls.Wait() // Failures are in failedPeerIDs.
 }
 
-func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64) error {
+func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64, mergesDuplicates bool) error {
 	volumes, ctx := errgroup.WithContext(ctx)
 	volumes.SetLimit(volumeConcurrency)
 	for _, volumeID := range volumeIDs {
 		volumes.Go(func() error {
-			report, err := r.recoverVolume(ctx, volumeID)
+			report, err := r.recoverVolume(ctx, volumeID, mergesDuplicates)
 			if err != nil {
 				return fmt.Errorf("volume %016x: %w; run recover again to continue", volumeID, err)
 			}
@@ -183,6 +256,7 @@ func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64) error
 			defer r.mutex.Unlock()
 			report.RecoveredFiles += r.reports[volumeID].RecoveredFiles
 			report.DeletedFiles += r.reports[volumeID].DeletedFiles
+			report.MergedFiles += r.reports[volumeID].MergedFiles
 			r.reports[volumeID] = report
 			if time.Since(r.lastProgress) > progressInterval {
 				r.lastProgress = time.Now()
@@ -194,38 +268,75 @@ func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64) error
 	return volumes.Wait()
 }
 
-func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64) (report RecoveryReport, err error) {
+func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDuplicates bool) (report RecoveryReport, err error) {
 	shard, shardCount := wire.GetVolumeShard(volumeID), r.directory.Settings.ShardCount
 	if shard >= shardCount {
-		report.WrongShardFiles = int64(len(r.collectEvidence(ctx, volumeID).classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.minCopies).candidates))
+		report.WrongShardFiles = int64(len(r.collectEvidence(ctx, volumeID).classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.MinCopies).candidates))
 		return report, ctx.Err()
 	}
 	state, err := wire.GetRecoveryState.Call(ctx, r.getShardLeader(shard), &wire.VolumeRequest{Shard: shard, VolumeId: volumeID})
-	if err != nil {
+	if err != nil || len(state.Unknown)+len(state.Inherited) == 0 {
 		return report, err
 	}
 	listed := r.collectEvidence(ctx, volumeID)
-	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.minCopies)
+	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.MinCopies)
 	candidates := slices.DeleteFunc(result.candidates, func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard })
 	report.UnconfirmedFiles, report.WrongShardFiles = result.unconfirmedCount, int64(len(result.candidates)-len(candidates))
 	verified := r.verifyClaims(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
-	for index, claims := range [][]claim{result.removed, verified} {
-		for batch := range slices.Chunk(claims, maxCommandFiles) {
-			request := &wire.RecoverVolumeRequest{Shard: shard, VolumeId: volumeID, Copies: listed.listCopies(batch)}
-			if index == 0 {
-				request.RemovedFiles = makeEntries(batch)
-			} else {
-				request.Files = makeEntries(batch)
-			}
-			response, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request)
-			if err != nil {
-				return report, err
-			}
-			report.RecoveredFiles += response.RecoveredCount
-			report.DeletedFiles += response.DeletedCount
-			report.DuplicateFiles += response.DuplicateCount
+	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
+		request.Shard, request.VolumeId, request.Copies = shard, volumeID, listed.listCopies(batch)
+		response, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request)
+		if err != nil {
+			return nil, err
+		}
+		report.RecoveredFiles += response.RecoveredCount
+		report.DeletedFiles += response.DeletedCount
+		report.MergedFiles += response.MergedCount
+		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
+	}
+	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
+		if _, err := commit(batch, &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch)}); err != nil {
+			return report, err
 		}
 	}
+	for batch := range slices.Chunk(verified, maxCommandFiles) {
+		duplicates, err := commit(batch, &wire.RecoverVolumeRequest{Files: makeEntries(batch)})
+		if err == nil && mergesDuplicates && len(duplicates) > 0 {
+			request := &wire.RecoverVolumeRequest{Files: makeEntries(duplicates), Merges: r.planMerges(ctx, volumeID, duplicates, listed)}
+			duplicates, err = commit(duplicates, request)
+		}
+		if err != nil {
+			return report, err
+		}
+		report.DuplicateFiles += int64(len(duplicates))
+	}
 	return report, ctx.Err()
+}
+
+func selectClaims(claims []claim, generations []uint64) []claim {
+	slices.Sort(generations)
+	return slices.DeleteFunc(slices.Clone(claims), func(c claim) bool {
+		_, isSelected := slices.BinarySearch(generations, c.generation)
+		return !isSelected
+	})
+}
+
+func (r *recovery) reportFiles(recovered []claim, listed *evidence) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, c := range recovered {
+		size, err := crypt.ComputePlainSize(c.sealedSize)
+		file := RecoveredFile{SHA256: hex.EncodeToString(listed.digests[c.generation]), Size: size, FileID: c.fileID.String()}
+		if err == nil && r.OnFile != nil {
+			err = r.OnFile(file)
+		}
+		if err != nil {
+			return err
+		}
+		if len(r.firstFiles) < maxReportedFiles {
+			r.firstFiles = append(r.firstFiles, file)
+		}
+	}
+	return nil
 }

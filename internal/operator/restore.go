@@ -18,9 +18,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// maxPinnedFiles keeps a FinishRestore request within the message size limit.
-const maxPinnedFiles = 400_000
-
 // restartAdvice applies once a replica may exist, because restore refuses such coordinators.
 const restartAdvice = "empty the coordinators' data directories, and run restore again"
 
@@ -31,8 +28,6 @@ type Backup struct {
 	Directory *wire.Directory
 	file      *os.File
 	content   *io.SectionReader
-	// releasedFileIDs are the files whose references were waiting to be removed.
-	releasedFileIDs [][]byte
 }
 
 // OpenBackup reads and verifies a whole backup file. The caller must call Close.
@@ -57,7 +52,7 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 	var recordBytes int64
 	header, err := readBackup(b.content, key, func(chunk *wire.StateChunk) error {
 		recordBytes += int64(len(chunk.Records))
-		if err := consensus.DecodeRecords(chunk.Records, b.noteRecord); err != nil {
+		if err := consensus.DecodeRecords(chunk.Records, func(_, _ []byte) error { return nil }); err != nil {
 			return link.Errorf(link.CodeCorrupt, "the backup is damaged: %v", err)
 		}
 		return nil
@@ -65,16 +60,6 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 	if err == nil {
 		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
 	}
-	return err
-}
-
-func (b *Backup) noteRecord(key, value []byte) error {
-	if key[0] != byte(wire.NameTable_NAME_TABLE_RELEASED) || len(b.releasedFileIDs) == maxPinnedFiles {
-		return nil
-	}
-	reference := &wire.FileReference{}
-	err := proto.Unmarshal(value, reference)
-	b.releasedFileIDs = append(b.releasedFileIDs, reference.FileId)
 	return err
 }
 
@@ -97,6 +82,7 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 			return nil, err
 		}
 		directory.Epoch, directory.CoordinatorAddresses, directory.Groups = fresh.Epoch, fresh.CoordinatorAddresses, fresh.Groups
+		directory.CatalogVersion = fresh.CatalogVersion
 	}
 	return directory, nil
 }
@@ -119,7 +105,6 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 		}
 	}
 	if backup != nil {
-		request.PinnedFileIds = backup.releasedFileIDs
 		if _, err := readBackup(backup.content, s.ClusterFile.Key, func(chunk *wire.StateChunk) error { return s.stageChunk(ctx, directory, chunk) }); err != nil {
 			return fmt.Errorf("%w; no replica was created, so restore can be run again", err)
 		}

@@ -56,6 +56,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// HasCatalogVersion reports whether every replica implements a catalog version. nil means the current version.
 	HasCatalogVersion func(version uint32) bool
+	// CountGateways returns the number of registered gateways. nil means none.
+	CountGateways func() int
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -76,6 +78,7 @@ type Leader struct {
 	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
 	growSemaphore chan struct{}
 	maintenance   *maintenance
+	history       *historyMonitor
 	status        atomic.Pointer[wire.ShardStatus]
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
@@ -106,13 +109,16 @@ func New(config Config) *Leader {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
 	l.maintenance = newMaintenance(l)
+	l.history = newHistoryMonitor(l)
 	return l
 }
 
 // Run maintains the shard's volumes until ctx ends, and returns once its tasks and its changes of objects have.
 func (l *Leader) Run(ctx context.Context) {
 	l.term = ctx
+	l.history.beginTerm(ctx)
 	close(l.hasStarted)
+	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

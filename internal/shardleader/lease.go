@@ -138,6 +138,9 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 
 // WatchDeletes passes deletes to a gateway and renews its lease.
 func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+	if err := l.history.checkPosition(request.GatewayId, request.HistoryPosition); err != nil {
+		return nil, err
+	}
 	meta := l.Shard.GetMeta()
 	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
 	if isCursorValid {
@@ -153,6 +156,7 @@ func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesReq
 	l.leases.renew(request.GatewayId)
 	response := &wire.WatchDeletesResponse{
 		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
+		HistoryPosition: l.history.encodePosition(),
 	}
 	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
 		return response, nil

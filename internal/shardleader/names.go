@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -81,6 +82,10 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 	response, err := readCurrentState(ctx, l.Group, request.Keys, catalog.GetNames)
 	if err == nil {
 		response.Cursor = cursor
+		if slices.ContainsFunc(response.Values, func(value []byte) bool { return len(value) == 0 }) {
+			l.history.waitForGatewayReports()
+		}
+		response.MayLackNames = l.Shard.GetMeta().History.GetMayLackNames()
 	}
 	return response, err
 }

@@ -102,7 +102,7 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 		return nil, link.Errorf(link.CodeUnavailable, "shard %d has used all of its %d volume IDs", meta.Shard, wire.MaxVolumeCounter)
 	}
 	volume := &openVolume{
-		id:          wire.MakeVolumeID(meta.Shard, meta.Epoch, l.nextVolumeCounter),
+		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(l.history.termID), l.nextVolumeCounter),
 		onlineCount: table.Population.CountOnline(), pendingBytes: map[string]int64{},
 	}
 	for attempt := 0; attempt == 0 || attempt < maxSelectionAttempts && volume.lateCount > 0; attempt++ {

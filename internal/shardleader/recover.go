@@ -20,24 +20,69 @@ func (l *Leader) GetRecoveryState(ctx context.Context, request *wire.VolumeReque
 	return &wire.RecoveryState{Unknown: []byte(unknown), Inherited: []byte(inherited)}, nil
 }
 
-// RecoverVolume commits what the peers' packs show about a volume of an earlier epoch.
+// RecoverVolume commits what the peers' packs show about a volume of an earlier term.
 func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeRequest) (*wire.RecoverVolumeResponse, error) {
 	for _, copies := range request.Copies {
 		if _, err := seqset.Parse(copies.Generations); err != nil {
 			return nil, link.Errorf(link.CodeInvalid, "generations of peer %016x: %v", copies.PeerId, err)
 		}
 	}
+	if err := l.requireHistoryCommands(); err != nil {
+		return nil, err
+	}
+	l.history.beginTerm(ctx)
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
+	if err == nil && result.Recovery.RecoveredCount > 0 && !l.Shard.GetMeta().History.GetMayLackFiles() {
+		// The operator found the files before this leader did.
+		err = l.history.recordRollback(ctx, nil)
+	}
 	if err == nil && result.Recovery.DeletedCount > 0 {
 		err = l.leases.waitForGateways(ctx, l.Shard.GetMeta().DeleteCount)
 	}
 	return result.Recovery, err
 }
 
+// GetRecoveryStatus returns the state of the shard's last rollback.
+func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (status *wire.RecoveryStatus, err error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	l.history.waitForGatewayReports()
+	status = &wire.RecoveryStatus{History: l.Shard.GetMeta().History, UnrecordedCopyCounts: l.history.countUnrecordedCopies()}
+	if status.History.GetMayLackFiles() {
+		status.AwaitedPeerCount, err = l.countAwaitedPeers(nil)
+	}
+	return status, err
+}
+
+// FinishRecovery records the end of a run of holdfast recover, and the peers that it listed.
+func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgress) (*wire.RecoveryStatus, error) {
+	progress := &wire.RecoveryProgress{RollbackTimeMs: request.RollbackTimeMs, InventoriedPeerIds: request.InventoriedPeerIds, AreNamesRecovered: true}
+	if err := l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}}); err != nil {
+		return nil, err
+	}
+	if err := l.history.assessPeerEvidence(ctx); err != nil {
+		return nil, err
+	}
+	return l.GetRecoveryStatus(ctx, nil)
+}
+
+// PinFiles gives files a hash reference.
+func (l *Leader) PinFiles(ctx context.Context, request *wire.PinFilesRequest) (*wire.Empty, error) {
+	return &wire.Empty{}, l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_PinFiles{PinFiles: request}})
+}
+
+// listUnrecorded returns those of a volume's listed generations that only a lost history can have issued.
+func (l *Leader) listUnrecorded(volumeID uint64, listed seqset.Set) seqset.Set {
+	unknown, _ := l.Shard.GetRecoveryState(volumeID)
+	return listed.Intersect(unknown)
+}
+
 // checkNoUnknownCopies fails if a holder has a generation that the catalog has no record of. Dropping the holder would
-// destroy a file that was acknowledged after the backup from which the shard was restored.
+// destroy a file that was acknowledged in a lost history.
 func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	if volume.Unknown.IsEmpty() || holder == nil {
+	unknown, _ := l.Shard.GetRecoveryState(volume.ID)
+	if unknown.IsEmpty() || holder == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
@@ -50,7 +95,7 @@ func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volum
 		if inventory.VolumeId != volume.ID {
 			continue
 		}
-		if listed, err := seqset.Parse(inventory.Generations); err != nil || !listed.Intersect(volume.Unknown).IsEmpty() {
+		if listed, err := seqset.Parse(inventory.Generations); err != nil || !listed.Intersect(unknown).IsEmpty() {
 			return fmt.Errorf("peer %016x has files of volume %016x that holdfast recover has not recorded", holder.PeerID, volume.ID)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
 func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
+	l.waitForTerm() // No generation is issued before the term is on record.
 	var file *catalogpb.FileRecord
 	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {

@@ -251,8 +251,10 @@ type CopyFilesRequest struct {
 	DestinationPeerId uint64 `protobuf:"fixed64,4,opt,name=destination_peer_id,json=destinationPeerId,proto3" json:"destination_peer_id,omitempty"`
 	Placement         uint32 `protobuf:"varint,5,opt,name=placement,proto3" json:"placement,omitempty"`
 	Staged            bool   `protobuf:"varint,6,opt,name=staged,proto3" json:"staged,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Without a destination, true also returns the files' hashes.
+	ComputesSha256 bool `protobuf:"varint,40,opt,name=computes_sha256,json=computesSha256,proto3" json:"computes_sha256,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -327,6 +329,13 @@ func (x *CopyFilesRequest) GetStaged() bool {
 	return false
 }
 
+func (x *CopyFilesRequest) GetComputesSha256() bool {
+	if x != nil {
+		return x.ComputesSha256
+	}
+	return false
+}
+
 type CopyFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set of the generations that were verified and, with a destination, synced there.
@@ -334,7 +343,9 @@ type CopyFilesResponse struct {
 	// Bytes read from sources, those of failed files included.
 	TransferredBytes int64 `protobuf:"varint,2,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The first failure; empty when every file succeeded.
-	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// By generation. Release 1 returns none.
+	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,13 @@ func (x *CopyFilesResponse) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
 }
 
 // LastSeenRequest asks when a gateway last had a peer online. A shard's leader asks before it commits an expiry.
@@ -580,18 +598,23 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xed\x01\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x96\x02\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
 	"\x0fsource_peer_ids\x18\x03 \x03(\x06R\rsourcePeerIds\x12.\n" +
 	"\x13destination_peer_id\x18\x04 \x01(\x06R\x11destinationPeerId\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\rR\tplacement\x12\x16\n" +
-	"\x06staged\x18\x06 \x01(\bR\x06staged\"|\n" +
+	"\x06staged\x18\x06 \x01(\bR\x06staged\x12'\n" +
+	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\"\xfd\x01\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"*\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12D\n" +
+	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
+	"\vSha256Entry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"*\n" +
 	"\x0fLastSeenRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
 	"\x10LastSeenResponse\x12\x12\n" +
@@ -616,7 +639,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 	return file_wire_gateway_proto_rawDescData
 }
 
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_gateway_proto_goTypes = []any{
 	(*WatchPresenceRequest)(nil),  // 0: holdfast.wire.WatchPresenceRequest
 	(*WatchPresenceResponse)(nil), // 1: holdfast.wire.WatchPresenceResponse
@@ -626,20 +649,22 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*LastSeenRequest)(nil),       // 5: holdfast.wire.LastSeenRequest
 	(*LastSeenResponse)(nil),      // 6: holdfast.wire.LastSeenResponse
 	(*ReadSegmentRequest)(nil),    // 7: holdfast.wire.ReadSegmentRequest
-	(*PeerSpec)(nil),              // 8: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 9: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 10: holdfast.wire.FileEntry
+	nil,                           // 8: holdfast.wire.CopyFilesResponse.Sha256Entry
+	(*PeerSpec)(nil),              // 9: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 10: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 11: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	8,  // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	9,  // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	10, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	9,  // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	10, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	11, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	8,  // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -654,7 +679,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

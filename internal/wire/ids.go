@@ -25,7 +25,8 @@ const (
 	RootGroup = 0
 )
 
-// A volume ID is 10 bits of shard index, 24 bits of epoch and 30 bits of counter, most significant first.
+// A volume ID is 10 bits of shard index, 24 bits of tag and 30 bits of counter, most significant first. Each term of a
+// leader has a random tag, so a counter that went back in time repeats no ID. Release 1 used the epoch as the tag.
 const (
 	epochBits   = 24
 	counterBits = 30
@@ -34,20 +35,23 @@ const (
 	MaxShardCount = 1 << (64 - epochBits - counterBits)
 	// MaxEpoch is the largest epoch; the smallest is 1.
 	MaxEpoch = 1<<epochBits - 1
-	// MaxVolumeCounter is the largest number of volumes that one shard creates in one epoch.
+	// MaxVolumeCounter is the largest number of volumes that one shard creates.
 	MaxVolumeCounter = 1<<counterBits - 1
 )
 
-// MakeVolumeID returns the ID of a shard's counter-th volume of an epoch.
-func MakeVolumeID(shard, epoch uint32, counter uint64) uint64 {
-	return uint64(shard)<<(epochBits+counterBits) | uint64(epoch)<<counterBits | counter
+// MakeVolumeID returns the ID of a shard's counter-th volume.
+func MakeVolumeID(shard, tag uint32, counter uint64) uint64 {
+	return uint64(shard)<<(epochBits+counterBits) | uint64(tag)<<counterBits | counter
 }
 
 // GetVolumeShard returns the index of the shard that owns a volume.
 func GetVolumeShard(volumeID uint64) uint32 { return uint32(volumeID >> (epochBits + counterBits)) }
 
-// GetVolumeEpoch returns the epoch in which a volume was created.
-func GetVolumeEpoch(volumeID uint64) uint32 { return uint32(volumeID>>counterBits) & MaxEpoch }
+// GetTermTag returns the tag of the volumes that a term creates.
+func GetTermTag(termID uint64) uint32 { return uint32(termID) & MaxEpoch }
+
+// GetVolumeTag returns the tag of the term in which a volume was created.
+func GetVolumeTag(volumeID uint64) uint32 { return uint32(volumeID>>counterBits) & MaxEpoch }
 
 // GetFileShard returns the index of the shard that owns a file.
 func GetFileShard(id crypt.FileID, shardCount uint32) uint32 {

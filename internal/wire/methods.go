@@ -83,6 +83,10 @@ var (
 	RecoverVolume    = link.Method[RecoverVolumeRequest, RecoverVolumeResponse]{ID: 131, Name: "RecoverVolume"}
 	CheckShard       = link.Method[CheckShardRequest, CheckShardResponse]{ID: 132, Name: "CheckShard"}
 	CheckReferences  = link.Method[CheckReferencesRequest, CheckReferencesResponse]{ID: 133, Name: "CheckReferences"}
+
+	GetRecoveryStatus = link.Method[ShardRequest, RecoveryStatus]{ID: 134, Name: "GetRecoveryStatus"}
+	FinishRecovery    = link.Method[RecoveryProgress, RecoveryStatus]{ID: 135, Name: "FinishRecovery"}
+	PinFiles          = link.Method[PinFilesRequest, Empty]{ID: 136, Name: "PinFiles"}
 )
 
 // Methods that a shard's leader serves for names.

@@ -359,9 +359,7 @@ type FinishRestoreRequest struct {
 	// Unix time of the restore, from which new generations and placement numbers start.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// False creates an empty catalog.
-	HasBackup bool `protobuf:"varint,3,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
-	// Files whose references the backup lists as released. Each gets a hash reference.
-	PinnedFileIds [][]byte `protobuf:"bytes,4,rep,name=pinned_file_ids,json=pinnedFileIds,proto3" json:"pinned_file_ids,omitempty"`
+	HasBackup     bool `protobuf:"varint,3,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,13 +413,6 @@ func (x *FinishRestoreRequest) GetHasBackup() bool {
 		return x.HasBackup
 	}
 	return false
-}
-
-func (x *FinishRestoreRequest) GetPinnedFileIds() [][]byte {
-	if x != nil {
-		return x.PinnedFileIds
-	}
-	return nil
 }
 
 // ListVolumesResponse names every volume of which a peer has a copy or a tombstone.
@@ -521,12 +512,12 @@ func (x *VolumeRequest) GetVolumeId() uint64 {
 	return 0
 }
 
-// RecoveryState has a volume's generations from earlier epochs, as seqset.Set values.
+// RecoveryState has a volume's generations that a lost history may have changed, as seqset.Set values.
 type RecoveryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Generations that an earlier epoch may have issued, and of which the catalog has no record.
+	// Generations that a lost history may have issued, and of which the catalog has no record.
 	Unknown []byte `protobuf:"bytes,1,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// Live generations that an earlier epoch may have deleted.
+	// Live generations that a lost history may have deleted.
 	Inherited     []byte `protobuf:"bytes,2,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -584,8 +575,10 @@ type RecoverVolumeRequest struct {
 	// Verified files, highest generation first.
 	Files []*FileEntry `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// Generations that were deleted or aborted.
-	RemovedFiles  []*FileEntry  `protobuf:"bytes,4,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
-	Copies        []*PeerCopies `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
+	RemovedFiles []*FileEntry  `protobuf:"bytes,4,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
+	Copies       []*PeerCopies `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
+	// By generation, for those of files whose content is committed under another. It needs catalog version 2.
+	Merges        map[uint64]*Merge `protobuf:"bytes,6,rep,name=merges,proto3" json:"merges,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +648,75 @@ func (x *RecoverVolumeRequest) GetCopies() []*PeerCopies {
 	return nil
 }
 
+func (x *RecoverVolumeRequest) GetMerges() map[uint64]*Merge {
+	if x != nil {
+		return x.Merges
+	}
+	return nil
+}
+
+// Merge leaves one of two generations of the same content. The copies of the other are removed.
+type Merge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The committed generation, whose copies were compared with the found ones.
+	RecordedVolumeId   uint64 `protobuf:"fixed64,1,opt,name=recorded_volume_id,json=recordedVolumeId,proto3" json:"recorded_volume_id,omitempty"`
+	RecordedGeneration uint64 `protobuf:"varint,2,opt,name=recorded_generation,json=recordedGeneration,proto3" json:"recorded_generation,omitempty"`
+	KeepsRecorded      bool   `protobuf:"varint,3,opt,name=keeps_recorded,json=keepsRecorded,proto3" json:"keeps_recorded,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_wire_recovery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Merge) GetRecordedVolumeId() uint64 {
+	if x != nil {
+		return x.RecordedVolumeId
+	}
+	return 0
+}
+
+func (x *Merge) GetRecordedGeneration() uint64 {
+	if x != nil {
+		return x.RecordedGeneration
+	}
+	return 0
+}
+
+func (x *Merge) GetKeepsRecorded() bool {
+	if x != nil {
+		return x.KeepsRecorded
+	}
+	return false
+}
+
 type PeerCopies struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PeerId uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
@@ -666,7 +728,7 @@ type PeerCopies struct {
 
 func (x *PeerCopies) Reset() {
 	*x = PeerCopies{}
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +740,7 @@ func (x *PeerCopies) String() string {
 func (*PeerCopies) ProtoMessage() {}
 
 func (x *PeerCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +753,7 @@ func (x *PeerCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCopies.ProtoReflect.Descriptor instead.
 func (*PeerCopies) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerCopies) GetPeerId() uint64 {
@@ -714,13 +776,17 @@ type RecoverVolumeResponse struct {
 	DeletedCount   int64                  `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
 	// Files that were not recorded, because their content belongs to another volume.
 	DuplicateCount int64 `protobuf:"varint,3,opt,name=duplicate_count,json=duplicateCount,proto3" json:"duplicate_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MergedCount    int64 `protobuf:"varint,4,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	// The generations of recovered_count and duplicate_count.
+	RecoveredGenerations []uint64 `protobuf:"varint,5,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
+	DuplicateGenerations []uint64 `protobuf:"varint,6,rep,packed,name=duplicate_generations,json=duplicateGenerations,proto3" json:"duplicate_generations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeResponse) Reset() {
 	*x = RecoverVolumeResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +798,7 @@ func (x *RecoverVolumeResponse) String() string {
 func (*RecoverVolumeResponse) ProtoMessage() {}
 
 func (x *RecoverVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +811,7 @@ func (x *RecoverVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVolumeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverVolumeResponse) GetRecoveredCount() int64 {
@@ -769,6 +835,27 @@ func (x *RecoverVolumeResponse) GetDuplicateCount() int64 {
 	return 0
 }
 
+func (x *RecoverVolumeResponse) GetMergedCount() int64 {
+	if x != nil {
+		return x.MergedCount
+	}
+	return 0
+}
+
+func (x *RecoverVolumeResponse) GetRecoveredGenerations() []uint64 {
+	if x != nil {
+		return x.RecoveredGenerations
+	}
+	return nil
+}
+
+func (x *RecoverVolumeResponse) GetDuplicateGenerations() []uint64 {
+	if x != nil {
+		return x.DuplicateGenerations
+	}
+	return nil
+}
+
 // CheckShardRequest classifies the files of a page of volumes.
 type CheckShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -786,7 +873,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +885,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +898,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -870,7 +957,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +969,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +982,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -937,7 +1024,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1036,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1049,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -997,7 +1084,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1096,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1109,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1048,7 +1135,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1147,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1160,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1094,7 +1181,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1193,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1206,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1148,7 +1235,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1247,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1260,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CoordinatorStatus) GetHasRoster() bool {
@@ -1205,7 +1292,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1304,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1317,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1278,7 +1365,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1377,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1390,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1322,7 +1409,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1421,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1434,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1382,13 +1469,12 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xae\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x8c\x01\n" +
 	"\x14FinishRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\x03 \x01(\bR\thasBackup\x12&\n" +
-	"\x0fpinned_file_ids\x18\x04 \x03(\fR\rpinnedFileIds\"4\n" +
+	"has_backup\x18\x03 \x01(\bR\thasBackupJ\x04\b\x04\x10\x05\"4\n" +
 	"\x13ListVolumesResponse\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"B\n" +
@@ -1397,21 +1483,32 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xeb\x01\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\x85\x03\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x03 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12=\n" +
 	"\rremoved_files\x18\x04 \x03(\v2\x18.holdfast.wire.FileEntryR\fremovedFiles\x121\n" +
-	"\x06copies\x18\x05 \x03(\v2\x19.holdfast.wire.PeerCopiesR\x06copies\"G\n" +
+	"\x06copies\x18\x05 \x03(\v2\x19.holdfast.wire.PeerCopiesR\x06copies\x12G\n" +
+	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x1aO\n" +
+	"\vMergesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x05Merge\x12,\n" +
+	"\x12recorded_volume_id\x18\x01 \x01(\x06R\x10recordedVolumeId\x12/\n" +
+	"\x13recorded_generation\x18\x02 \x01(\x04R\x12recordedGeneration\x12%\n" +
+	"\x0ekeeps_recorded\x18\x03 \x01(\bR\rkeepsRecorded\"G\n" +
 	"\n" +
 	"PeerCopies\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12 \n" +
-	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\x8e\x01\n" +
+	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\x9b\x02\n" +
 	"\x15RecoverVolumeResponse\x12'\n" +
 	"\x0frecovered_count\x18\x01 \x01(\x03R\x0erecoveredCount\x12#\n" +
 	"\rdeleted_count\x18\x02 \x01(\x03R\fdeletedCount\x12'\n" +
-	"\x0fduplicate_count\x18\x03 \x01(\x03R\x0eduplicateCount\"\xdf\x01\n" +
+	"\x0fduplicate_count\x18\x03 \x01(\x03R\x0eduplicateCount\x12!\n" +
+	"\fmerged_count\x18\x04 \x01(\x03R\vmergedCount\x123\n" +
+	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
+	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\"\xdf\x01\n" +
 	"\x11CheckShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x06R\rfirstVolumeId\x12&\n" +
@@ -1471,7 +1568,7 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),            // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),              // 1: holdfast.wire.StateChunk
@@ -1484,45 +1581,49 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*VolumeRequest)(nil),           // 8: holdfast.wire.VolumeRequest
 	(*RecoveryState)(nil),           // 9: holdfast.wire.RecoveryState
 	(*RecoverVolumeRequest)(nil),    // 10: holdfast.wire.RecoverVolumeRequest
-	(*PeerCopies)(nil),              // 11: holdfast.wire.PeerCopies
-	(*RecoverVolumeResponse)(nil),   // 12: holdfast.wire.RecoverVolumeResponse
-	(*CheckShardRequest)(nil),       // 13: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),      // 14: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                 // 15: holdfast.wire.Finding
-	(*CheckReferencesRequest)(nil),  // 16: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil), // 17: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),        // 18: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),       // 19: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),           // 20: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),        // 21: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),       // 22: holdfast.wire.FindPeersResponse
-	nil,                             // 23: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),               // 24: holdfast.wire.Directory
-	(*FileEntry)(nil),               // 25: holdfast.wire.FileEntry
-	(*FileReference)(nil),           // 26: holdfast.wire.FileReference
-	(*GroupMembers)(nil),            // 27: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),              // 28: holdfast.wire.PeerRecord
+	(*Merge)(nil),                   // 11: holdfast.wire.Merge
+	(*PeerCopies)(nil),              // 12: holdfast.wire.PeerCopies
+	(*RecoverVolumeResponse)(nil),   // 13: holdfast.wire.RecoverVolumeResponse
+	(*CheckShardRequest)(nil),       // 14: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),      // 15: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                 // 16: holdfast.wire.Finding
+	(*CheckReferencesRequest)(nil),  // 17: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil), // 18: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),        // 19: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),       // 20: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),           // 21: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),        // 22: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),       // 23: holdfast.wire.FindPeersResponse
+	nil,                             // 24: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                             // 25: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),               // 26: holdfast.wire.Directory
+	(*FileEntry)(nil),               // 27: holdfast.wire.FileEntry
+	(*FileReference)(nil),           // 28: holdfast.wire.FileReference
+	(*GroupMembers)(nil),            // 29: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),              // 30: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	24, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	26, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	24, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	25, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	25, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
-	11, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	23, // 6: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	15, // 7: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	25, // 8: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	26, // 9: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	18, // 10: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	20, // 11: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	27, // 12: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	28, // 13: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	27, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	27, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	12, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
+	24, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	25, // 7: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	16, // 8: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	27, // 9: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	28, // 10: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	19, // 11: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	21, // 12: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	29, // 13: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	30, // 14: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	11, // 15: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -1539,7 +1640,7 @@ func file_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

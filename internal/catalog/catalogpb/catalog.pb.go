@@ -160,11 +160,13 @@ type ShardMeta struct {
 	RepairBytes       int64                  `protobuf:"varint,7,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"`
 	CompletionBytes   int64                  `protobuf:"varint,8,opt,name=completion_bytes,json=completionBytes,proto3" json:"completion_bytes,omitempty"`
 	WrittenBytes      int64                  `protobuf:"varint,9,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	// Set by a restore: no earlier epoch issued a higher generation or placement number.
+	// No earlier term, of this history or a lost one, issued a higher generation or placement number.
 	GenerationBase uint64 `protobuf:"varint,40,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
 	PlacementBase  uint32 `protobuf:"varint,41,opt,name=placement_base,json=placementBase,proto3" json:"placement_base,omitempty"`
 	// Unix time of the last restore.
 	RestoreTimeMs int64 `protobuf:"varint,42,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	// Absent until the first term or restore of catalog version 2.
+	History       *wire.ShardHistory `protobuf:"bytes,43,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *ShardMeta) GetRestoreTimeMs() int64 {
 	return 0
 }
 
+func (x *ShardMeta) GetHistory() *wire.ShardHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type FileRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	State              FileRecord_State       `protobuf:"varint,1,opt,name=state,proto3,enum=holdfast.catalog.FileRecord_State" json:"state,omitempty"`
@@ -294,9 +303,11 @@ type FileRecord struct {
 	// Increases when the file is uploaded by hash again, and when name_reference_count changes.
 	ReferenceVersion uint64 `protobuf:"varint,7,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// The epoch in which the last reference was removed, so that recovery does not bring the content back.
-	DeletedEpoch  uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeletedEpoch uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	// Acknowledged or merged after a rollback, so that no tombstone on a peer deletes it.
+	IsReacknowledged bool `protobuf:"varint,43,opt,name=is_reacknowledged,json=isReacknowledged,proto3" json:"is_reacknowledged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -383,6 +394,13 @@ func (x *FileRecord) GetDeletedEpoch() uint32 {
 		return x.DeletedEpoch
 	}
 	return 0
+}
+
+func (x *FileRecord) GetIsReacknowledged() bool {
+	if x != nil {
+		return x.IsReacknowledged
+	}
+	return false
 }
 
 type VolumeRecord struct {
@@ -637,6 +655,7 @@ type ShardCommand struct {
 	//	*ShardCommand_ChangeHolder
 	//	*ShardCommand_UpdateCopies
 	//	*ShardCommand_RecoverVolume
+	//	*ShardCommand_History
 	//	*ShardCommand_Name
 	//	*ShardCommand_Batch
 	//	*ShardCommand_EvictCopies
@@ -755,6 +774,15 @@ func (x *ShardCommand) GetRecoverVolume() *wire.RecoverVolumeRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetHistory() *wire.HistoryCommand {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetName() *wire.NameCommand {
 	if x != nil {
 		if x, ok := x.Command.(*ShardCommand_Name); ok {
@@ -827,6 +855,10 @@ type ShardCommand_RecoverVolume struct {
 	RecoverVolume *wire.RecoverVolumeRequest `protobuf:"bytes,40,opt,name=recover_volume,json=recoverVolume,proto3,oneof"`
 }
 
+type ShardCommand_History struct {
+	History *wire.HistoryCommand `protobuf:"bytes,43,opt,name=history,proto3,oneof"`
+}
+
 type ShardCommand_Name struct {
 	Name *wire.NameCommand `protobuf:"bytes,30,opt,name=name,proto3,oneof"`
 }
@@ -859,6 +891,8 @@ func (*ShardCommand_ChangeHolder) isShardCommand_Command() {}
 func (*ShardCommand_UpdateCopies) isShardCommand_Command() {}
 
 func (*ShardCommand_RecoverVolume) isShardCommand_Command() {}
+
+func (*ShardCommand_History) isShardCommand_Command() {}
 
 func (*ShardCommand_Name) isShardCommand_Command() {}
 
@@ -1912,7 +1946,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xbb\x03\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xf2\x03\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1926,7 +1960,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\t \x01(\x03R\fwrittenBytes\x12'\n" +
 	"\x0fgeneration_base\x18( \x01(\x04R\x0egenerationBase\x12%\n" +
 	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
-	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\"\xb1\x03\n" +
+	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\x125\n" +
+	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\"\xde\x03\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -1939,7 +1974,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x12has_hash_reference\x18\x05 \x01(\bR\x10hasHashReference\x120\n" +
 	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\x12+\n" +
 	"\x11reference_version\x18\a \x01(\x04R\x10referenceVersion\x12#\n" +
-	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\"Y\n" +
+	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\x12+\n" +
+	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -1972,7 +2008,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"unreserved\x18\t \x01(\fR\n" +
 	"unreserved\x12\x16\n" +
 	"\x06fenced\x18\n" +
-	" \x01(\bR\x06fenced\"\xc7\x06\n" +
+	" \x01(\bR\x06fenced\"\x82\a\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -1982,7 +2018,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"add_holder\x18\x05 \x01(\v2\x1b.holdfast.catalog.AddHolderH\x00R\taddHolder\x12E\n" +
 	"\rchange_holder\x18\x06 \x01(\v2\x1e.holdfast.catalog.ChangeHolderH\x00R\fchangeHolder\x12E\n" +
 	"\rupdate_copies\x18\a \x01(\v2\x1e.holdfast.catalog.UpdateCopiesH\x00R\fupdateCopies\x12L\n" +
-	"\x0erecover_volume\x18( \x01(\v2#.holdfast.wire.RecoverVolumeRequestH\x00R\rrecoverVolume\x120\n" +
+	"\x0erecover_volume\x18( \x01(\v2#.holdfast.wire.RecoverVolumeRequestH\x00R\rrecoverVolume\x129\n" +
+	"\ahistory\x18+ \x01(\v2\x1d.holdfast.wire.HistoryCommandH\x00R\ahistory\x120\n" +
 	"\x04name\x18\x1e \x01(\v2\x1a.holdfast.wire.NameCommandH\x00R\x04name\x126\n" +
 	"\x05batch\x18\b \x01(\v2\x1e.holdfast.catalog.CommandBatchH\x00R\x05batch\x12B\n" +
 	"\fevict_copies\x18\t \x01(\v2\x1d.holdfast.catalog.EvictCopiesH\x00R\vevictCopies\x12E\n" +
@@ -2118,41 +2155,45 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RootMeta)(nil),                    // 18: holdfast.catalog.RootMeta
 	(*RootCommand)(nil),                 // 19: holdfast.catalog.RootCommand
 	(*RecordHistory)(nil),               // 20: holdfast.catalog.RecordHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 21: holdfast.wire.RecoverVolumeRequest
-	(*wire.NameCommand)(nil),            // 22: holdfast.wire.NameCommand
-	(*wire.FileVersion)(nil),            // 23: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 24: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 25: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 26: holdfast.wire.Observation
+	(*wire.ShardHistory)(nil),           // 21: holdfast.wire.ShardHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 22: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 23: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 24: holdfast.wire.NameCommand
+	(*wire.FileVersion)(nil),            // 25: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 26: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 27: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 28: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	0,  // 0: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	5,  // 1: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	8,  // 2: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	9,  // 3: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	10, // 4: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	11, // 5: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	12, // 6: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	13, // 7: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	16, // 8: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	21, // 9: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	22, // 10: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	7,  // 11: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	14, // 12: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	15, // 13: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	6,  // 14: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	23, // 15: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 16: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	17, // 17: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	24, // 18: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	25, // 19: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	20, // 20: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	26, // 21: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	5,  // 2: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	8,  // 3: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	9,  // 4: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	10, // 5: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	11, // 6: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	12, // 7: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	13, // 8: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	16, // 9: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	22, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	23, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	24, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	7,  // 13: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	14, // 14: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	15, // 15: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	6,  // 16: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	25, // 17: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 18: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	17, // 19: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	26, // 20: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	27, // 21: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	20, // 22: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	28, // 23: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2169,6 +2210,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_ChangeHolder)(nil),
 		(*ShardCommand_UpdateCopies)(nil),
 		(*ShardCommand_RecoverVolume)(nil),
+		(*ShardCommand_History)(nil),
 		(*ShardCommand_Name)(nil),
 		(*ShardCommand_Batch)(nil),
 		(*ShardCommand_EvictCopies)(nil),

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Any term may follow a rollback, and cannot know which generations and placement numbers the lost history issued. So
+// in the volumes of earlier terms it continues from numbers that grow with time faster than a volume uses them.
+const (
+	generationsPerSecond = 1 << 20
+	placementsPerSecond  = 2
+	// minPlacementGap separates the placement numbers after a known rollback from earlier ones, whatever the clock says.
+	minPlacementGap = 1 << 16
+)
+
+var numberingOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// CheckRestoreTime returns an error if placement numbers cannot be derived from restoreTime.
+func CheckRestoreTime(restoreTime time.Time) error {
+	limit := numberingOrigin.Add((math.MaxUint32 - 256*minPlacementGap) / placementsPerSecond * time.Second)
+	if restoreTime.Before(numberingOrigin) || restoreTime.After(limit) {
+		return fmt.Errorf("the time is %v; expected a year from %d to %d; set the clock", restoreTime.UTC(), numberingOrigin.Year(), limit.Year())
+	}
+	return nil
+}
+
+// advanceNumberBases ignores a time outside the range of CheckRestoreTime.
+func (t *shardTransaction) advanceNumberBases(now time.Time) {
+	if CheckRestoreTime(now) == nil {
+		elapsedMs := uint64(now.Sub(numberingOrigin).Milliseconds())
+		t.meta.GenerationBase = max(t.meta.GenerationBase, elapsedMs*generationsPerSecond/1000)
+		t.meta.PlacementBase = max(t.meta.PlacementBase, uint32(elapsedMs*placementsPerSecond/1000))
+	}
+}
+
+// isOfCurrentTerm reports whether the shard's current term created a volume, which then has no lost history.
+func isOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
+	termID := meta.History.GetTermId()
+	return termID != 0 && wire.GetVolumeTag(volumeID) == wire.GetTermTag(termID)
+}
+
+// skipEarlierGenerations moves a volume past every generation that a lost history may have issued.
+func (t *shardTransaction) skipEarlierGenerations(volume *Volume) {
+	if t.meta.History != nil && !isOfCurrentTerm(t.meta, volume.ID) {
+		t.skipEarlierNumbers(volume)
+	}
+}
+
+// skipEarlierPlacements moves a volume past every placement number that a lost history may have issued.
+func (t *shardTransaction) skipEarlierPlacements(volume *Volume) {
+	if t.meta.History != nil && !isOfCurrentTerm(t.meta, volume.ID) {
+		volume.LastPlacement = max(volume.LastPlacement, t.meta.PlacementBase)
+	}
+}
+
+func (t *shardTransaction) skipEarlierNumbers(volume *Volume) {
+	volume.Unknown = volume.listUnrecorded(t.meta.GenerationBase)
+	volume.LastGeneration = max(volume.LastGeneration, t.meta.GenerationBase)
+	volume.LastPlacement = max(volume.LastPlacement, t.meta.PlacementBase)
+}
+
+func (v *Volume) listUnrecorded(generationBase uint64) seqset.Set {
+	return v.Unknown.Union(seqset.Range(v.LastGeneration+1, generationBase+1))
+}
