@@ -75,7 +75,7 @@ func TestRestoreCancelsEvictionAndKeepsItsFile(t *testing.T) {
 	shard.execute(&catalogpb.ChangeHolder{VolumeId: 1, Placement: 3, Change: catalogpb.ChangeHolder_CHANGE_EXPIRE})
 	shard.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{{VolumeId: 1, PeerId: 3, Evicted: []byte(seqset.Of(1))}}})
 	batch := shard.db.NewIndexedBatch()
-	requireSuccess(t, RestoreShard(batch, 2, time.Unix(1800000000, 0), nil))
+	requireSuccess(t, RestoreShard(batch, 2, time.Unix(1800000000, 0)))
 	requireSuccess(t, batch.Commit(nil))
 	requireSuccess(t, shard.Load(shard.db))
 	file, err := ReadFile(shard.db, makeFileID(1))

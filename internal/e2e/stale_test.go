@@ -34,8 +34,8 @@ func (c *testCluster) fetchStatusCode(url, token string) int {
 	return response.StatusCode
 }
 
-// waitForStatusCode fails at once on a response that is neither expected nor 503.
-func (c *testCluster) waitForStatusCode(url, token string, expected int) {
+// waitThroughUnavailability fails at once on a response that is neither expected nor 503.
+func (c *testCluster) waitThroughUnavailability(url, token string, expected int) {
 	c.t.Helper()
 	c.waitUntil(func() error {
 		status := c.fetchStatusCode(url, token)
@@ -59,7 +59,7 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 		AccessKey string `json:"access_key"`
 	}
 	c.runOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "revoked")
-	c.waitForStatusCode(fileURL, revoked.Token, http.StatusOK)
+	c.waitThroughUnavailability(fileURL, revoked.Token, http.StatusOK)
 	c.putObject("key", "text/plain", file.content)
 	signer := mustSucceed(client.New(client.Options{Gateways: []string{gatewayURL}, Token: revoked.Token}))(t)
 	defer signer.Close()
@@ -81,10 +81,10 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 		c.forNodes(c.StartNode, "gateway-0")
 	}
 	waitForCurrentCredentials := func() {
-		c.waitForStatusCode(fileURL, revoked.Token, http.StatusUnauthorized)
-		c.waitForStatusCode(revokedLink.URL, "", http.StatusForbidden)
-		c.waitForStatusCode(fileURL, current.Token, http.StatusOK)
-		c.waitForStatusCode(gatewayURL+"/healthz", "", http.StatusOK)
+		c.waitThroughUnavailability(fileURL, revoked.Token, http.StatusUnauthorized)
+		c.waitThroughUnavailability(revokedLink.URL, "", http.StatusForbidden)
+		c.waitThroughUnavailability(fileURL, current.Token, http.StatusOK)
+		c.waitThroughUnavailability(gatewayURL+"/healthz", "", http.StatusOK)
 	}
 
 	// gateway-1 kept running, and confirms.
@@ -97,10 +97,10 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 	c.forNodes(c.StartNode, "gateway-1")
 	startFromOldDisk()
 	for _, url := range []string{fileURL, gatewayURL + "/v1/status", gatewayURL + "/dashboard/api/repair", gatewayURL + "/metrics"} {
-		c.waitForStatusCode(url, revoked.Token, http.StatusServiceUnavailable)
-		c.waitForStatusCode(url, current.Token, http.StatusServiceUnavailable)
+		c.waitThroughUnavailability(url, revoked.Token, http.StatusServiceUnavailable)
+		c.waitThroughUnavailability(url, current.Token, http.StatusServiceUnavailable)
 	}
-	c.waitForStatusCode(revokedLink.URL, "", http.StatusServiceUnavailable)
+	c.waitThroughUnavailability(revokedLink.URL, "", http.StatusServiceUnavailable)
 	c.forNodes(c.StartNode, c.listNodes(localcluster.RoleCoordinator)...)
 	waitForCurrentCredentials()
 }
@@ -176,7 +176,7 @@ func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 	c.forNodes(c.KillNode, "coordinator-0", "gateway-0", "gateway-1")
 	c.require(os.Remove(c.getDataDirectory("gateway-1") + "/tombstones"))
 	c.forNodes(c.StartNode, "gateway-0")
-	c.waitForStatusCode(gateways[0]+"/healthz", "", http.StatusOK)
+	c.waitThroughUnavailability(gateways[0]+"/healthz", "", http.StatusOK)
 	c.forNodes(c.StartNode, "gateway-1", offline)
 	for _, address := range c.Client().GetDirectory().GatewayAddresses {
 		c.waitUntil(func() error {
@@ -188,7 +188,7 @@ func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 		})
 	}
 	for _, url := range gateways {
-		c.waitForStatusCode(url+"/v1/files/"+kept.hash, "", http.StatusOK)
-		c.waitForStatusCode(url+"/v1/files/"+deleted.hash, "", http.StatusServiceUnavailable)
+		c.waitThroughUnavailability(url+"/v1/files/"+kept.hash, "", http.StatusOK)
+		c.waitThroughUnavailability(url+"/v1/files/"+deleted.hash, "", http.StatusServiceUnavailable)
 	}
 }

@@ -24,7 +24,8 @@ const (
 // dropped it or lost its lease, so no read can see the old object after any has seen the new one.
 type nameLeases struct {
 	*leaseTable
-	termID uint64
+	termID   uint64
+	versions nameVersions
 
 	namesMutex sync.Mutex
 	// changeCounts has the number of unfinished changes of each object's key.
@@ -35,7 +36,10 @@ type nameLeases struct {
 }
 
 func newNameLeases() *nameLeases {
-	return &nameLeases{leaseTable: newLeaseTable(nameLeaseDuration), termID: rand.Uint64() | 1, changeCounts: map[string]int{}}
+	return &nameLeases{
+		leaseTable: newLeaseTable(nameLeaseDuration), termID: rand.Uint64() | 1, changeCounts: map[string]int{},
+		versions: nameVersions{histories: map[string]*versionHistory{}},
+	}
 }
 
 // getCursor returns nil if one of keys is being changed. Otherwise, a value that is read after this call is revoked at

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -32,22 +33,32 @@ func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*w
 }
 
 // beginObjectChange keeps an object from being cached until finish is called, which is also required after an error.
-func (l *Leader) beginObjectChange(change *wire.ChangeName) (needsRevocation bool, finish func(), err error) {
+func (l *Leader) beginObjectChange(change *wire.ChangeName) (version *versionChange, needsRevocation bool, finish func(), err error) {
 	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
-	isConcurrent, finish := l.names.beginChange(string(key))
-	var current *wire.GetNamesResponse
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
-		current, err = catalog.GetNames(reader, [][]byte{key})
-		return err
+	version = l.names.versions.beginChange(string(key), change.Object)
+	isConcurrent, finishChange := l.names.beginChange(string(key))
+	isStored := false
+	err = l.Group.View(func(reader pebble.Reader) error {
+		current, err := catalog.GetNames(reader, [][]byte{key})
+		if err != nil {
+			return err
+		}
+		stored := &wire.ObjectRecord{}
+		if err := proto.Unmarshal(current.Values[0], stored); err != nil {
+			return err
+		}
+		isStored = len(current.Values[0]) > 0
+		version.stampObject(stored)
+		return nil
 	})
 	// A concurrent change that found the key absent may replace this command's object without a revocation of its own.
-	return err == nil && (isConcurrent || len(current.Values[0]) > 0), finish, err
+	return version, err == nil && (isConcurrent || isStored), func() { version.finishChange(); finishChange() }, err
 }
 
 // changeObject revokes the object that a command may replace, and then commits the command.
 func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
 	change := command.GetChangeName()
-	needsRevocation, finish, err := l.beginObjectChange(change)
+	version, needsRevocation, finish, err := l.beginObjectChange(change)
 	defer finish()
 	if err != nil {
 		return nil, err
@@ -56,6 +67,9 @@ func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*
 		if err := l.names.revokeName(ctx, &wire.RevokedName{Bucket: change.Bucket, Key: change.Key}); err != nil {
 			return nil, err
 		}
+	}
+	if err := version.waitForPredecessors(ctx); err != nil {
+		return nil, err
 	}
 	result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 	return result.Name, err

@@ -84,7 +84,7 @@ func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, erro
 	needsRevocation, finish := false, func() {}
 	var err error
 	if change.IsObjectChange() {
-		needsRevocation, finish, err = l.beginObjectChange(change)
+		_, needsRevocation, finish, err = l.beginObjectChange(change)
 	}
 	if err != nil || needsRevocation {
 		finish()
