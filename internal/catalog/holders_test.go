@@ -25,7 +25,7 @@ func TestReadmittedHolderTakesLastSlotAndNewPlacement(t *testing.T) {
 func TestEvictedCopyIsPossibleUntilItsRemovalIsConfirmed(t *testing.T) {
 	volume := &Volume{LastGeneration: 3, Live: seqset.Of(1, 2, 3)}
 	holder := &Holder{State: HolderExpired, Missing: seqset.Of(2, 3), Unremoved: seqset.Of(2)}
-	if actual, expected := volume.ListPossibleCopies(holder), seqset.Of(1, 2); actual != expected {
+	if actual, expected := volume.ListReturningSlots(holder), seqset.Of(1, 2); actual != expected {
 		t.Errorf("possible copies are %x; expected %x", actual, expected)
 	}
 }

@@ -47,7 +47,7 @@ func TestRestoreLeavesPendingUploadsToRecovery(t *testing.T) {
 		t.Fatalf("the restored volume is %+v, expected no dead generation", volume)
 	}
 	outcome := shard.recoverFile(lostVolumeID, 1, 1, 1, 2, 4, 5, 6)
-	if volume := shard.GetVolume(lostVolumeID); outcome.RecoveredCount != 1 || volume.CountSlots() != 3 || volume.FindPeer(3).HasFile(1) || !volume.FindPeer(4).HasFile(1) {
+	if volume := shard.GetVolume(lostVolumeID); outcome.RecoveredCount != 1 || volume.CountUnexpired() != 3 || volume.FindPeer(3).HasFile(1) || !volume.FindPeer(4).HasFile(1) {
 		t.Fatalf("outcome is %v and the volume %+v, expected the file on its witnesses, within the old slots", outcome, volume)
 	}
 }

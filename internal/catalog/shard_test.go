@@ -227,8 +227,8 @@ func drawCommand(t *rapid.T, shard *testShard) proto.Message {
 }
 
 func checkVolume(t *rapid.T, shard *testShard, volume *Volume) {
-	if volume.CountSlots() > testCopyLimit || volume.LiveBytes != 100*volume.Live.Count() {
-		t.Fatalf("volume has %d slots and %d live bytes: %+v", volume.CountSlots(), volume.LiveBytes, volume)
+	if volume.CountUnexpired() > testCopyLimit || volume.LiveBytes != 100*volume.Live.Count() {
+		t.Fatalf("volume has %d slots and %d live bytes: %+v", volume.CountUnexpired(), volume.LiveBytes, volume)
 	}
 	for _, holder := range volume.Holders {
 		if !holder.Missing.Subtract(volume.Live).IsEmpty() || !holder.Owed.Union(holder.Corrupt).Subtract(holder.Missing).IsEmpty() {

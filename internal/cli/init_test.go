@@ -34,6 +34,9 @@ func serveFakeCoordinator(t *testing.T, listener net.Listener, authority *identi
 		}
 		return directory.Load(), nil
 	})
+	wire.UpdateDirectory.Handle(mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
+		return directory.Load(), nil
+	})
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {

@@ -173,8 +173,8 @@ func TestRecoverReportsWhatItCannotRecord(t *testing.T) {
 	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
 	cluster.waitForPeersOnline(3)
 	cluster.uploadToAll(later.content)
-	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0); report.DuplicateFiles != 1 {
-		t.Errorf("recover reported %+v; expected 1 duplicate file", report)
+	if report := cluster.requireRecovery(cliutil.ExitSuccess, 0, 0); report.MergedFiles != 1 {
+		t.Errorf("recover reported %+v; expected 1 merged file", report)
 	}
 
 	// With one shard instead of two, the files of the second shard's volumes have no shard.

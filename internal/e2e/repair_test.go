@@ -77,7 +77,7 @@ func TestReturningExpiredHolderIsDroppedOnlyOverLimit(t *testing.T) {
 	cluster.require(cluster.checkRead(file))
 }
 
-func TestRejoiningHolderConfirmsRepeatedUpload(t *testing.T) {
+func TestReturningHolderReplacesCopyOfDuplicateGroup(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Settings.Target, options.Settings.Spare, options.Settings.DepartureTimeoutMs = 3, 0, 2000
 		// The first peer is the only one in its churn group, and the last shares the second one's.
@@ -89,9 +89,11 @@ func TestRejoiningHolderConfirmsRepeatedUpload(t *testing.T) {
 	cluster.forNodes(cluster.KillNode, returning)
 	cluster.waitForDiskCopies(file, 4)
 	cluster.forNodes(cluster.StartNode, returning)
-	cluster.waitForHolders(file, "rejoining", 1)
+	cluster.waitForDiskCopies(file, 3)
 	cluster.upload(file.content)
-	cluster.waitForHolders(file, "rejoining", 1)
+	if copies := cluster.listDiskCopies(file); len(copies) != 3 || !slices.Contains(copies, returning) {
+		t.Errorf("copies are on %v; expected 3, including %s", copies, returning)
+	}
 	cluster.require(cluster.checkRead(file))
 }
 

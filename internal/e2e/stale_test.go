@@ -59,7 +59,12 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 		AccessKey string `json:"access_key"`
 	}
 	c.runOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "revoked")
-	c.waitThroughUnavailability(fileURL, revoked.Token, http.StatusOK)
+	c.waitUntil(func() error {
+		if c.fetchStatusCode(fileURL, revoked.Token) != http.StatusOK {
+			return errors.New("gateway-0 has not received the new token")
+		}
+		return nil
+	})
 	c.putObject("key", "text/plain", file.content)
 	signer := mustSucceed(client.New(client.Options{Gateways: []string{gatewayURL}, Token: revoked.Token}))(t)
 	defer signer.Close()

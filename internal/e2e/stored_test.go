@@ -147,6 +147,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	defer c.Stop()
 	defer c.client.Close()
 	c.requireStoredContent()
+	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile)
 	c.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
 
@@ -161,6 +162,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.waitForPeersOnline(storedPeerCount)
 	c.requireStoredContent()
 	c.requireRecovery(cliutil.ExitSuccess, 1, 0)
+	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile, c.upload(makeContent(100)))
 }
 
@@ -180,7 +182,6 @@ func (c *testCluster) requireStoredContent() {
 	c.t.Helper()
 	c.waitUntilReadable(storedFiles...)
 	c.waitUntilReadable(storedPhoto, storedMultipart)
-	c.requireAbsent(storedDeletedFile)
 	endpoint, ctx := newS3Client(c.Manifest().S3, 0), c.t.Context()
 	var listing []string
 	for _, entry := range mustSucceed(endpoint.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: s3Bucket}))(c.t).Contents {

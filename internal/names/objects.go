@@ -143,12 +143,12 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, condition *C
 	}
 	err = s.Visit(ctx, source, func(object *Object) (err error) {
 		next := proto.CloneOf(object)
-		next.UploadId, next.CompletionDigest, next.ModifiedMs = "", nil, 0
 		if edit != nil {
 			if err := edit(next); err != nil {
 				return err
 			}
 		}
+		next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs = "", nil, 0, 0
 		change := &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: destination.Bucket, Key: destination.Key, Condition: condition}
 		if source == destination {
 			change.Condition = &Condition{Reference: object.Reference, EntityTag: condition.GetEntityTag(), IsAbsent: condition.GetIsAbsent()}

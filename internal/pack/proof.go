@@ -55,14 +55,17 @@ func (p *pack) reloadIfReplaced() error {
 	// Only one of concurrent callers reloads, because a reload discards the writes in progress.
 	p.activateMu.Lock()
 	defer p.activateMu.Unlock()
-	err := p.checkFileUnchanged()
+	if p.checkFileUnchanged() == nil {
+		return nil
+	}
 	p.mu.Lock()
 	needsReload := p.failure != nil && !time.Now().Before(p.pendingWork.retryTime)
 	p.mu.Unlock()
 	if needsReload {
 		return p.reload()
 	}
-	return err
+	// Maintenance may have reloaded the pack since the first check.
+	return p.checkFileUnchanged()
 }
 
 func (p *pack) checkFileUnchanged() error {

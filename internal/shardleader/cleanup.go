@@ -1,7 +1,6 @@
 package shardleader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -203,16 +202,23 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 
-// removeFiles orders a holder to remove its dead generations or, when it has none, its evicted copies.
+// removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	dead := holder.Unremoved.Subtract(volume.ListFiles())
-	files, generations, err := l.readManifest(volume.ID, cmp.Or(dead, holder.Unremoved), maxRemovalFiles, unlimitedBytes)
+	evicted := holder.Unremoved.Intersect(volume.ListFiles())
+	return errors.Join(l.sendRemoval(ctx, volume, holder, evicted, true), l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), false))
+}
+
+func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, isSurplus bool) error {
+	if generations.IsEmpty() {
+		return nil
+	}
+	files, generations, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: dead.IsEmpty(), Placement: holder.Placement}
+	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
 	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), request); err != nil {
 		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
 
@@ -161,36 +160,6 @@ func TestPeerSeenByGatewayKeepsSlotBesideRejoiningHolder(t *testing.T) {
 	})
 }
 
-func TestPolicyIsNotOfferedUnwritableSlot(t *testing.T) {
-	runWithRejoinedFile(t, 2, func(s *simulation, file rejoinedFile) {
-		// A new leader has no failed destinations.
-		s.stopLeader()
-		s.startLeader()
-		time.Sleep(2 * maintenanceInterval)
-		m := s.leader.Load().maintenance
-		s.require(m.inspectState(s.t.Context(), func() {
-			m.plan(func(table *roster.Table) {
-				actual, expected := m.describeVolume(m.volumes[file.volumeID]).UnwritableHolders, m.peers[file.lacking[1]].Index
-				if len(actual) != 1 || actual[0] != expected {
-					s.t.Errorf("UnwritableHolders is %v; expected only %d", actual, expected)
-				}
-			})
-		}))
-	})
-}
-
-func TestBlockedReconciliationBacksOff(t *testing.T) {
-	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
-		time.Sleep(minRetryDelay << maxRetryDoubles)
-		m := s.leader.Load().maintenance
-		s.require(m.inspectState(s.t.Context(), func() {
-			if count := m.volumes[file.volumeID].work.cleanup.failureCount; count > 2*maxRetryDoubles {
-				s.t.Errorf("cleanup failed %d times; expected at most %d", count, 2*maxRetryDoubles)
-			}
-		}))
-	})
-}
-
 func TestTransferIsNotActivatedAfterHolderRejoins(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, smallFileSize)[0]
@@ -303,26 +272,6 @@ func TestUncommittedWriteBeforeReturnCounts(t *testing.T) {
 		s.editPeers(func(peer *mockPeer) { peer.blocksCopies, peer.refusesWrites = false, false }, active...)
 		time.Sleep(2 * policyDay)
 		s.requireDiskCopies(file, returning, active[1], active[2])
-	})
-}
-
-func TestDeletedContentCountsItsRejoiningCopy(t *testing.T) {
-	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
-		s.setRefusesWrites(false, file.lacking...)
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, file.rejoining)
-		s.require(s.deleteFile(file.simulatedFile))
-		// A new leader has no open volume, so it would choose another one.
-		s.stopLeader()
-		s.startLeader()
-		time.Sleep(policyHour)
-		if _, err := s.storeFile(file.id, smallFileSize, 3); link.GetCode(err) != link.CodeUnavailable {
-			s.t.Fatalf("the upload returned %v; expected a refusal, because peer %d still has a copy", err, file.rejoining)
-		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, file.rejoining)
-		time.Sleep(policyDay)
-		repeated, err := s.storeFile(file.id, smallFileSize, 3)
-		s.require(err)
-		s.require(s.commitFile(repeated))
 	})
 }
 

@@ -122,7 +122,7 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 func (j *trimJob) countUploadGroups(table *roster.Table, slots []fileSlot) int {
 	var factors []policy.Factors
 	for _, slot := range slots {
-		if slot.peer.IsOnline() && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID) {
+		if slot.isEvictable && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID) {
 			factors = append(factors, table.Population.GetFactors(slot.peer.Index))
 		}
 	}

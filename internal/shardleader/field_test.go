@@ -98,25 +98,6 @@ func TestReturningHolderIsKeptWhileAnotherLeaves(t *testing.T) {
 	})
 }
 
-func TestReturningHolderIsKeptForGroupSpread(t *testing.T) {
-	runSimulation(t, layout{12, 3, 3, 0}, func(s *simulation) {
-		file := s.uploadFiles(1, volumeFileSize)[0]
-		s.setOnline(false, s.listGroup(2)...)
-		time.Sleep(4 * policyDay)
-		s.requireReadable(3, file)
-		s.setOnline(true, s.listGroup(2)...)
-		time.Sleep(policyDay)
-		if copies := s.listDiskCopies(file); s.countGroups(copies) != 3 || s.getStatus().OverLimitFiles != 1 {
-			s.t.Fatalf("copies are on %v and status is %v; expected three groups, and the excess to be reported", copies, s.getStatus())
-		}
-		report, err := s.leader.Load().CheckShard(s.t.Context(), &wire.CheckShardRequest{MaxFindings: 10})
-		s.require(err)
-		if report.ProblemCounts[wire.ProblemOverLimit] != 1 || len(report.Findings) != 1 || !slices.Equal(report.Findings[0].Problems, []string{wire.ProblemOverLimit}) {
-			s.t.Fatalf("fsck reports %v; expected one file whose only problem is %s", report, wire.ProblemOverLimit)
-		}
-	})
-}
-
 func TestSpreadRecoversAfterRepairWithTwoGroups(t *testing.T) {
 	for name, isWiped := range map[string]bool{"copies return": false, "copies are lost": true} {
 		t.Run(name, func(t *testing.T) {

@@ -21,6 +21,9 @@ const (
 	maxUpdatesPerCommand = 256
 )
 
+// errFalseInventory means that the catalog has all of a peer's intact copies on record, but the peer lists others.
+var errFalseInventory = errors.New("the inventory is false")
+
 // peerState is what maintenance knows about a peer.
 type peerState struct {
 	roster.Peer
@@ -117,7 +120,7 @@ func (m *maintenance) startInventories(ctx context.Context) {
 	}
 }
 
-// takeInventory compares a peer's disk with the catalog, and records the differences. It removes nothing.
+// takeInventory compares a peer's disk with the catalog, and records the differences. It removes only dead generations.
 func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []uint64) error {
 	// Only a copy that was on record before the peer answered can be called lost.
 	volumes := make(map[uint64]*catalog.Volume, len(volumeIDs))
@@ -158,7 +161,11 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 			return err
 		}
 	}
-	return errors.Join(l.removeDeadCopies(ctx, peerID, listed), l.recordClaims(ctx, claims))
+	removalErr := l.removeDeadCopies(ctx, peerID, listed)
+	if err := l.recordClaims(ctx, claims); err != nil || removalErr == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errFalseInventory, removalErr)
 }
 
 // compareInventory returns the copies on record that a peer did not list, and the live files that only the peer lists.
@@ -174,9 +181,12 @@ func compareInventory(volume *catalog.Volume, peerID uint64, listed seqset.Set) 
 }
 
 // recordClaims records the listed files that a peer returns intact. A peer is believed about a loss, but not about a
-// copy. Its first false claim ends the work that it can cause.
-func (l *Leader) recordClaims(ctx context.Context, claims []*catalogpb.CopyUpdate) error {
+// copy. A false claim ends the work that it can cause in volumes that it does not hold.
+func (l *Leader) recordClaims(ctx context.Context, claims []*catalogpb.CopyUpdate) (falseClaim error) {
 	for _, claim := range claims {
+		if falseClaim != nil && claim.Placement == 0 {
+			continue
+		}
 		job := &copyJob{volumeID: claim.VolumeId, files: seqset.Set(claim.Listed), sourcePeerIDs: []uint64{claim.PeerId}}
 		readErr := l.runCopyJob(ctx, job)
 		if claim.Listed = []byte(job.copied); len(claim.Listed) > 0 {
@@ -184,11 +194,13 @@ func (l *Leader) recordClaims(ctx context.Context, claims []*catalogpb.CopyUpdat
 				return err
 			}
 		}
-		if readErr != nil {
-			return fmt.Errorf("peer %016x lists files that it did not return: %w", claim.PeerId, readErr)
+		if readErr != nil && !job.hasPeerFailed {
+			return readErr
+		} else if readErr != nil {
+			falseClaim = fmt.Errorf("%w: peer %016x lists files that it did not return: %w", errFalseInventory, claim.PeerId, readErr)
 		}
 	}
-	return nil
+	return falseClaim
 }
 
 // ReportCopies records copies that gateways wrote after a commit, or failed to read.

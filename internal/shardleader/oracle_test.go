@@ -93,6 +93,11 @@ type disk struct {
 
 func (d *disk) obeysOrders() bool { return d.isOnline && !d.refusesOrders }
 
+// confirmsRemoval is false if the peer fails an order that may name key. One order names several generations of a volume.
+func (d *disk) confirmsRemoval(key generationKey) bool {
+	return d.obeysOrders() && (!d.keepsClaims || d.claims[key.volumeID].IsEmpty())
+}
+
 type violation struct{ rule, message string }
 
 // oracle checks the promises from the mock disks and the clients' results alone; it never reads the leader's state.
@@ -156,6 +161,18 @@ func (o *oracle) observeGeneration(file *content, key generationKey) {
 
 func (o *oracle) observeReservation(peerID uint64, key generationKey, placement uint32) {
 	o.owners[key].reservations[reservation{key, o.disks[peerID-1], placement}] = true
+}
+
+// observeSlot accepts a committed slot as a reservation only if the leader could take its peer for online, or the peer
+// may have an earlier generation.
+func (o *oracle) observeSlot(peerID uint64, key generationKey, placement uint32) {
+	if peer := o.disks[peerID-1]; peer.isOnline || time.Since(peer.lastSeen) < oracleInterval || o.listBlockingPeers(o.owners[key])[peerID] {
+		o.observeReservation(peerID, key, placement)
+	}
+}
+
+func (o *oracle) findContent(fileID []byte) *content {
+	return o.contents[slices.IndexFunc(o.contents, func(file *content) bool { return slices.Equal(file.fileID, fileID) })]
 }
 
 func (o *oracle) observeRead(peer *mockPeer, key generationKey) {
@@ -261,7 +278,8 @@ func (o *oracle) advanceTime(isServing bool) {
 		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
 		for _, stored := range file.copies {
 			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
-			if stored.isCounted || !isServing || !stored.disk.isOnline || time.Since(stored.disk.lastSeen) < oracleInterval {
+			// A copy that its peer denies returns only when the peer reveals it.
+			if stored.isCounted || !isServing || !stored.disk.isOnline || stored.disk.hidesCopies || time.Since(stored.disk.lastSeen) < oracleInterval {
 				stored.rejoinTime = 0
 			} else if !hasOtherCopy {
 				stored.rejoinTime = 0
@@ -319,26 +337,32 @@ func (o *oracle) checkLookup(file *content, key generationKey, holderIDs []uint6
 func (o *oracle) forgetFencedReservations() {
 	for _, file := range o.contents {
 		maps.DeleteFunc(file.reservations, func(write reservation, _ bool) bool {
-			return write.disk.obeysOrders() && write.disk.getPack(write.volumeID).isFenced(write.placement, write.generation)
+			return write.disk.confirmsRemoval(write.generationKey) && write.disk.getPack(write.volumeID).isFenced(write.placement, write.generation)
 		})
 	}
 }
 
-// checkRefusal checks an upload that a quiet cluster refused. Only promises 1 and 4 justify that: fewer than three
-// groups are online, or peers that cannot remove their copies leave no room for three more.
-func (o *oracle) checkRefusal(file *content, onlineGroupCount int, refusal error) {
+// listBlockingPeers returns the unexpired peers that may have a copy of file, and do not confirm its removal.
+func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 	blockingPeers := map[uint64]bool{}
-	addIfBlocking := func(peer *disk) {
-		if !peer.obeysOrders() && peer.observedAbsence < departureTimeout+policyHour {
+	addIfBlocking := func(peer *disk, key generationKey) {
+		if !peer.confirmsRemoval(key) && peer.observedAbsence < departureTimeout+policyHour {
 			blockingPeers[peer.id] = true
 		}
 	}
 	for write := range file.reservations {
-		addIfBlocking(write.disk)
+		addIfBlocking(write.disk, write.generationKey)
 	}
 	for _, stored := range file.copies {
-		addIfBlocking(stored.disk)
+		addIfBlocking(stored.disk, stored.generationKey)
 	}
+	return blockingPeers
+}
+
+// checkRefusal checks an upload that a quiet cluster refused. Only promises 1 and 4 justify that: fewer than three
+// groups are online, or peers that cannot remove their copies leave no slots for three more.
+func (o *oracle) checkRefusal(file *content, onlineGroupCount int, refusal error) {
+	blockingPeers := o.listBlockingPeers(file)
 	if onlineGroupCount >= requiredGroupCount && len(blockingPeers)+requiredGroupCount <= o.copyLimit {
 		o.reportViolation(ruleRefusal, file, "was refused (%v) with %d groups online, and only peers %v may have a copy that cannot be removed",
 			refusal, onlineGroupCount, slices.Sorted(maps.Keys(blockingPeers)))
@@ -354,7 +378,7 @@ func (o *oracle) checkConvergence(floor int) {
 		if count := countCopiesIf(file, func(stored *diskCopy) bool { return stored.disk.isOnline && !isLive(stored) }); count > 0 {
 			o.reportViolation(ruleConvergence, file, "has %d copies of dead generations on online peers", count)
 		}
-		if count := countCopiesIf(file, (*diskCopy).isReachable); count > 0 && count < floor {
+		if count := countCopiesIf(file, (*diskCopy).isReachable); count > 0 && count < min(floor, o.copyLimit-len(o.listBlockingPeers(file))) {
 			o.reportViolation(ruleConvergence, file, "has %d reachable copies; the floor is %d", count, floor)
 		}
 	}

@@ -32,7 +32,8 @@ func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
 				r.runSchedule()
-				if *faultSeed >= 0 {
+				// The order of goroutines varies between runs of one seed, so a failure logs its own events.
+				if *faultSeed >= 0 || r.oracle.firstViolation != nil {
 					t.Logf("%v\n%s", r.oracle.counts, strings.Join(r.oracle.events, "\n"))
 				}
 				if found := r.oracle.firstViolation; found != nil {

@@ -100,6 +100,14 @@ func (r *faultRun) requireUpload(file *content) {
 	r.withLock(func() {
 		if r.oracle.counts["uploads in a quiet period"]++; err != nil {
 			r.oracle.counts["refusals in a quiet period"]++
+			if record, _ := r.leader.Load().readFile(file.fileID); record.VolumeId != 0 {
+				volume := r.leader.Load().getVolume(record.VolumeId)
+				for _, holder := range volume.Holders {
+					if volume.ListSlots(&holder).Contains(record.Generation) {
+						r.oracle.logEvent("file %d: peer %d has a slot under placement %d", file.index, holder.PeerID, holder.Placement)
+					}
+				}
+			}
 			r.oracle.checkRefusal(file, groupCount, err)
 		}
 	})

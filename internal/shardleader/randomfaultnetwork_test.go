@@ -12,6 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -57,14 +59,41 @@ func (g termGroup) Propose(ctx context.Context, command []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if decoded := (&catalogpb.ShardCommand{}); *faultSeed >= 0 && proto.Unmarshal(command, decoded) == nil {
-		g.run.logEvent("  applied %v: %v", decoded, result.(catalog.Result).Err)
+	decoded := &catalogpb.ShardCommand{}
+	if err := proto.Unmarshal(command, decoded); err != nil {
+		return nil, err
 	}
+	g.run.logEvent("  applied %v: %v", decoded, result.(catalog.Result).Err)
+	g.run.observeCommand(decoded, result.(catalog.Result))
 	time.Sleep(latency / 4)
 	if err := g.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	return result, nil
+}
+
+// observeCommand shows the oracle the slots that a command reserved. A later leader cannot know that no write followed.
+func (r *faultRun) observeCommand(command *catalogpb.ShardCommand, result catalog.Result) {
+	for index, inner := range command.GetBatch().GetCommands() {
+		r.observeCommand(inner, result.Batch[index])
+	}
+	r.withLock(func() {
+		if begin := command.GetBeginUpload(); begin != nil && result.Err == nil {
+			key := generationKey{result.File.VolumeId, result.File.Generation}
+			r.oracle.observeGeneration(r.oracle.findContent(begin.FileId), key)
+			r.registerFile(key.volumeID, &wire.FileEntry{FileId: begin.FileId, Generation: key.generation, SealedSize: begin.SealedSize})
+			for _, holder := range r.group.shard.GetVolume(key.volumeID).Holders {
+				if holder.CanStore(key.generation) {
+					r.oracle.observeSlot(holder.PeerID, key, holder.Placement)
+				}
+			}
+		}
+		if added := command.GetAddHolder(); added != nil && result.Err == nil && !added.Staged {
+			for generation := range seqset.Set(added.Generations).All() {
+				r.oracle.observeSlot(added.PeerId, generationKey{added.VolumeId, generation}, result.Placement)
+			}
+		}
+	})
 }
 
 // lossyNetwork delays the leader's calls to peers, loses some responses, and delivers some requests late.

@@ -31,7 +31,7 @@ func TestReturningHoldersAreDroppedWhileTheVolumeChanges(t *testing.T) {
 	})
 }
 
-func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
+func TestReturningCopyReplacesEmptySlot(t *testing.T) {
 	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
 		files := s.uploadFiles(3, smallFileSize)
 		returning := s.listReadableCopies(files[0])[0]
@@ -48,20 +48,11 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 		}, s.listReadableCopies(dependent)[0])
 		time.Sleep(policyHour)
 
-		// An order without an answer may still arrive, so its copies must not count meanwhile.
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, returning)
 		s.setOnline(true, returning)
-		time.Sleep(policyHour)
-		for _, file := range files {
-			if hasFile := s.leader.Load().Shard.GetVolume(file.volumeID).FindPeer(returning).HasFile(file.generation); hasFile != (file == dependent) {
-				s.t.Fatalf("peer %d's copy of generation %d counts: %v; expected only generation %d to count", returning, file.generation, hasFile, dependent.generation)
-			}
-		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
 		time.Sleep(2 * policyHour)
 		for _, file := range files {
-			if copies := s.listDiskCopies(file); len(copies) != 3 || slices.Contains(copies, returning) != (file == dependent) {
-				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep only generation %d", file.generation, copies, returning, dependent.generation)
+			if copies := s.listDiskCopies(file); len(copies) != 3 || file == dependent && !slices.Contains(copies, returning) {
+				s.t.Fatalf("generation %d is on %v; expected 3 copies, and peer %d to keep generation %d", file.generation, copies, returning, dependent.generation)
 			}
 		}
 		s.requireAccurateCatalog(files...)
@@ -70,9 +61,9 @@ func TestReturningHolderKeepsOnlyTheFilesThatNeedIt(t *testing.T) {
 		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: dependent.id, SealedSize: smallFileSize})
 		s.require(err)
 		if len(answer.Targets) != 3 || slices.ContainsFunc(answer.Targets, func(target *wire.UploadTarget) bool {
-			return !target.HasCopy || target.PeerId == returning && !target.VerifyOnly
+			return !target.HasCopy
 		}) {
-			s.t.Fatalf("a repeated upload got targets %v; expected the three copies, and no write to peer %d", answer.Targets, returning)
+			s.t.Fatalf("a repeated upload got targets %v; expected the three copies", answer.Targets)
 		}
 	})
 }
@@ -92,7 +83,7 @@ func TestFailingHolderDoesNotDelayOthersRemovals(t *testing.T) {
 	})
 }
 
-func TestOnlyOneReturningHolderIsKeptForGroupSpread(t *testing.T) {
+func TestGroupSpreadDecidesWhichCopyGoes(t *testing.T) {
 	runSimulation(t, layout{18, 3, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		returning, holders := s.listGroup(2), s.listReadableCopies(file)
@@ -102,8 +93,8 @@ func TestOnlyOneReturningHolderIsKeptForGroupSpread(t *testing.T) {
 		s.requireReadable(3, file)
 		s.setOnline(true, returning...)
 		time.Sleep(policyDay)
-		if copies := s.listDiskCopies(file); len(copies) != 4 || s.countGroups(copies) != 3 {
-			s.t.Fatalf("copies are on %v; expected the three active holders and the one that adds a third group", copies)
+		if copies := s.listDiskCopies(file); len(copies) != 3 || s.countGroups(copies) != 3 {
+			s.t.Fatalf("copies are on %v; expected 3 in three groups", copies)
 		}
 		s.requireAccurateCatalog(file)
 	})
@@ -130,7 +121,7 @@ func TestOnlyReachableCopyStaysOverTheLimit(t *testing.T) {
 	})
 }
 
-func TestLastSlotIsKeptForExpiredThirdGroup(t *testing.T) {
+func TestExpiredThirdGroupRegainsItsSlot(t *testing.T) {
 	runSimulation(t, layout{24, 3, 3, 1}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		s.setOnline(false, s.listGroup(2)...)
@@ -140,11 +131,7 @@ func TestLastSlotIsKeptForExpiredThirdGroup(t *testing.T) {
 		// One reachable copy lets repair use the last slot. The departed holders then expire, and return first.
 		departed := s.listReadableCopies(file)[1:]
 		s.setOnline(false, departed...)
-		time.Sleep(2 * policyDay)
-		if copies := s.listDiskCopies(file); len(copies) != 4 {
-			s.t.Fatalf("copies are on %v; expected 4, including the expired one", copies)
-		}
-		time.Sleep(3 * policyDay)
+		time.Sleep(5 * policyDay)
 		s.requireReadable(3, file)
 		s.setOnline(true, departed...)
 		time.Sleep(policyHour)
@@ -171,8 +158,8 @@ func TestResumedUploadCountsPendingCopyOfRejoiningHolder(t *testing.T) {
 		s.setOnline(true, returning)
 		for _, delay := range []time.Duration{time.Millisecond, policyHour} {
 			time.Sleep(delay)
-			if resumed, err := s.storeFile(pending.id, smallFileSize, 3); err == nil {
-				s.t.Fatalf("the upload wrote to placements %v; expected a refusal, because peer %d has a copy", resumed.placements, returning)
+			if _, err := s.storeFile(pending.id, smallFileSize, 3); len(s.listDiskCopies(pending)) > 3 {
+				s.t.Fatalf("the upload returned %v and left copies on %v; expected at most 3", err, s.listDiskCopies(pending))
 			}
 		}
 		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
@@ -183,23 +170,13 @@ func TestResumedUploadCountsPendingCopyOfRejoiningHolder(t *testing.T) {
 		}
 		s.require(err)
 		s.require(s.commitFile(resumed))
-		s.requireDiskCopies(pending)
+		if copies := s.listDiskCopies(resumed); len(copies) != 3 {
+			s.t.Fatalf("copies are on %v; expected 3", copies)
+		}
 	})
 }
 
-func TestLateWriteEndsInDropOfRejoiningCopy(t *testing.T) {
-	runWithRejoinedFile(t, 1, func(s *simulation, file rejoinedFile) {
-		// The write was permitted before the return, and nobody reports it.
-		s.withLock(func() {
-			pack := s.peers[file.lacking[0]-1].getPack(file.volumeID)
-			pack.files = pack.files.Union(seqset.Of(file.generation))
-		})
-		time.Sleep(3 * policyHour)
-		s.requireDiskCopies(file.simulatedFile, file.lacking[0], file.complete[0], file.complete[1])
-	})
-}
-
-func TestTwoSlotsAreKeptForTwoExpiredGroups(t *testing.T) {
+func TestTwoExpiredGroupsRegainTheirSlots(t *testing.T) {
 	runSimulation(t, layout{24, 3, 3, 2}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		absent := slices.Concat(s.listGroup(1), s.listGroup(2))

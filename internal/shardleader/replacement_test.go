@@ -57,6 +57,7 @@ func TestOverwriteInFlightIsVisibleAfterLeaderIsReplacedInTerm(t *testing.T) {
 		group.commitDelay.Store(int64(commitDelay))
 		go func() { _ = c.changeObject("key", "new") }() // Either result allows the change to be committed.
 		time.Sleep(commitDelay / 10)
+		group.commitDelay.Store(0)
 		replaceLeader()
 		time.Sleep(nameLeaseDuration)
 		g.fillCache("key")

@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -41,8 +40,7 @@ type historyMonitor struct {
 
 func newHistoryMonitor(leader *Leader) *historyMonitor {
 	return &historyMonitor{
-		// The seed is not used, because two histories must differ even if their seeds are equal.
-		Leader: leader, termID: max(rand.Uint64(), 1),
+		Leader: leader, termID: max(leader.random.Uint64(), 1),
 		gatewaysReported: make(chan struct{}), reportDeadline: time.Now().Add(gatewayReportTimeout), reportedGatewayIDs: map[uint64]bool{},
 		unrecorded: map[uint64]map[uint64]seqset.Set{}, cleanPeerIDs: map[uint64]bool{}, retryTimes: map[uint64]time.Time{},
 	}

@@ -165,7 +165,7 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 	for key, files := range plan {
 		// Without a remaining copy, the holder is asked first, so that a wrong record cannot destroy data.
 		if key.remainingPeerID == 0 && !files.Intersect(volume.Live).IsEmpty() {
-			if err := j.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil {
+			if err := j.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
 				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, key.peerID)
 				return ctx.Err()
 			}

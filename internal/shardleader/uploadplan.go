@@ -105,6 +105,9 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 		if err != nil || plan.getSpread().covers(groupSpread) {
 			return plan, err
 		}
+		if !isFull && round < maxReplacementRounds && l.finishPendingOrders(ctx, file) {
+			continue
+		}
 		groupCount, reason := plan.getSpread().groups, "no other suitable peer is online"
 		if isFull {
 			reason = "the file is at the copy limit"
@@ -122,6 +125,18 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 		return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
 			groupCount, groupSpread.groups, reason)
 	}
+}
+
+// finishPendingOrders reports whether an online holder confirmed an order that had kept it from being a target of file.
+func (l *Leader) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
+	volume, job, orderCount := l.getVolume(file.VolumeId), &trimJob{Leader: l, volumeID: file.VolumeId}, 0
+	for _, holder := range volume.Holders {
+		if l.getClass(&holder).includes(classReachable) && (holder.Dropping || holder.Unremoved.Contains(file.Generation)) &&
+			ignoreConflict(job.finishRemoval(ctx, volume, &holder)) == nil {
+			orderCount++
+		}
+	}
+	return orderCount > len(job.unresponsivePeerIDs)
 }
 
 func (l *Leader) countGrowingUpload(volumeID uint64, delta int) {
@@ -149,7 +164,15 @@ func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, fai
 		if plan.isUnwritable || len(peerIDs) == 0 {
 			return plan, plan.isUnwritable, nil
 		}
-		_, err = l.reserveSlots(ctx, file.VolumeId, peerIDs[0], seqset.Of(file.Generation), false)
+		// A peer that departs keeps its slot, so none is reserved unless there are enough for three groups.
+		files, slotCount := seqset.Of(file.Generation), l.Settings.GetCopyLimit()-max(1, groupSpread.groups-plan.getSpread().groups)
+		if err := l.expireHolders(ctx, file.VolumeId, files, slotCount); err != nil {
+			return nil, false, err
+		}
+		if volume := l.getVolume(file.VolumeId); volume.ListExcess(slotCount, volume.ListSlots).Contains(file.Generation) {
+			return plan, true, nil
+		}
+		_, err = l.reserveSlots(ctx, file.VolumeId, peerIDs[0], files, false)
 		if link.GetCode(err) == link.CodeFull {
 			return plan, true, nil
 		}

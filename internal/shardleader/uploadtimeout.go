@@ -50,25 +50,39 @@ func (l *Leader) closeIdleVolume(volume *catalog.Volume) bool {
 			return false
 		}
 	}
-	return true
+	return l.growingVolumes[volume.ID] == 0
 }
 
-// abortStaleUploads aborts the pending generations that were not renewed in time.
+// abortStaleUploads aborts the pending generations that were not renewed in time. An abandoned upload of known content
+// may have left copies, so its targets are inventoried.
 func (l *Leader) abortStaleUploads(ctx context.Context) error {
 	var stale []uploadKey
+	var targetPeerIDs []uint64
 	l.mutex.Lock()
 	for key, renewal := range l.uploads {
 		if time.Since(renewal) < uploadTimeout {
 			continue
 		}
-		if volume := l.Shard.GetVolume(key.volumeID); volume != nil && volume.Pending.Contains(key.generation) {
+		if volume := l.getVolume(key.volumeID); volume.Pending.Contains(key.generation) {
 			stale = append(stale, key)
 			l.closeVolume(key.volumeID)
 		} else {
 			delete(l.uploads, key)
+			for _, holder := range volume.Holders {
+				if holder.CanStore(key.generation) && holder.Missing.Contains(key.generation) {
+					targetPeerIDs = append(targetPeerIDs, holder.PeerID)
+				}
+			}
 		}
 	}
 	l.mutex.Unlock()
+	if err := l.maintenance.inspectState(ctx, func() {
+		for _, peerID := range targetPeerIDs {
+			l.maintenance.queueInventory(l.maintenance.getPeer(peerID))
+		}
+	}); err != nil {
+		return err
+	}
 	for _, key := range stale {
 		if err := l.abortUpload(ctx, key); err != nil {
 			return err

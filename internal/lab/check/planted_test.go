@@ -145,7 +145,7 @@ var plantedBugs = []struct {
 			}`},
 	}},
 	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
-		{"internal/shardleader/inventory.go", "[]byte(expected.Subtract(listed))", "nil"},
+		{"internal/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed)", `""`},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},
