@@ -76,7 +76,7 @@ type pendingRepair struct {
 //
 // A volume is repaired only while it has at least one and fewer than Floor reachable copies, and only if waiting for
 // a holder's return costs more than a repair, is unsafe or has lasted getMaxRepairDelay. A new holder never raises the
-// number of holders that have not expired above Target+Spare, and takes the last spare slot only if one copy is reachable.
+// number of holders that have not expired above Target+Spare.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
 	assessVolume := p.assessVolume
@@ -162,13 +162,13 @@ func (p *Population) countSlots(volume *Volume) int {
 // assessVolume returns the volume's risk, and whether it should be repaired now. If not, it sets WaitUntil.
 func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool) {
 	population, settings := p.population, &p.population.settings
-	reachableCount, _ := population.countStates(volume.Holders)
+	reachableCount, unexpiredCount := population.countStates(volume.Holders)
 	if reachableCount == 0 || reachableCount >= settings.Floor {
 		return repair, false
 	}
-	// The last spare slot is spent only when one copy is reachable.
+	// The last spare slot is spent only when one copy is reachable, or no departed holder can return.
 	usedSpares, usableSpares := population.countSlots(volume)-settings.Target, settings.Spare
-	if reachableCount > 1 {
+	if reachableCount > 1 && unexpiredCount > reachableCount {
 		usableSpares = max(usableSpares-1, 0)
 	}
 	if repair.hasFreeSlot = usedSpares < usableSpares; !repair.hasFreeSlot && len(volume.PartialHolders) == 0 {

@@ -138,6 +138,20 @@ func (m *maintenance) startTrim(ctx context.Context, state *volumeState, excess 
 	})
 }
 
+// startDistrustedEviction frees a slot of each file that is below floor and at the limit, if a distrusted peer has one.
+func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volumeState) {
+	var files seqset.Set
+	for _, holder := range state.volume.Holders {
+		if peer := m.peers[holder.PeerID]; peer.IsOnline() && peer.Distrusted {
+			files = files.Union(holder.SelectReserved(state.work.belowFloor).Subtract(m.listFilesWithFreeSlot(state.volume)))
+		}
+	}
+	if !files.IsEmpty() {
+		job := &trimJob{Leader: m.Leader, volumeID: state.volume.ID, files: files, slotCount: m.Settings.GetCopyLimit() - 1, isForRepair: true}
+		m.startTask(ctx, taskTrim, &state.work.cleanup, job.run, nil)
+	}
+}
+
 // dropOneEmptyHolder stops when the volume changes, because a drop is valid for one version of it.
 func (l *Leader) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume, holders []*catalog.Holder) (err error) {
 	for _, index := range l.random.Perm(len(holders)) {

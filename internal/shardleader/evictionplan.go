@@ -112,7 +112,7 @@ func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot, isPe
 
 func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot) bool {
 	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
-	if !slot.isEvictable || slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
+	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted || slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
 		return false
 	}
 	return !j.isForUpload || j.countUploadGroups(table, others) == j.countUploadGroups(table, slots)

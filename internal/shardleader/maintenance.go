@@ -303,6 +303,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 		if !work.belowFloor.IsEmpty() {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
+			m.startDistrustedEviction(ctx, state)
 		}
 		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() && !work.transfer.isRunning() {
 			state.work = nil

@@ -107,6 +107,19 @@ func (r *faultRun) logEvent(format string, arguments ...any) {
 	r.withLock(func() { r.oracle.logEvent(format, arguments...) })
 }
 
+// logSlots adds the leader's view of a file to the events, for diagnosis.
+func (r *faultRun) logSlots(file *content) {
+	record, err := r.leader.Load().readFile(file.fileID)
+	r.require(err)
+	volume := r.leader.Load().getVolume(record.VolumeId)
+	for _, holder := range volume.Holders {
+		if peer := r.roster.GetPeer(holder.PeerID); volume.ListSlots(&holder).Contains(record.Generation) {
+			r.logEvent("file %d: peer %d has a slot; state=%v distrusted=%t recorded=%t writable=%t",
+				file.index, peer.ID, peer.State, peer.Distrusted, holder.HasFile(record.Generation), holder.CanStore(record.Generation))
+		}
+	}
+}
+
 func (r *faultRun) hasViolation() (isViolated bool) {
 	r.withLock(func() { isViolated = r.oracle.firstViolation != nil })
 	return isViolated
@@ -170,6 +183,9 @@ func (r *faultRun) checkConvergence() {
 		}
 	}
 	time.Sleep(departureTimeout + 2*policyDay)
+	for _, file := range r.oracle.contents {
+		r.logSlots(file)
+	}
 	r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor)) })
 
 	r.editPeers(r.healPeer, r.faultyPeerIDs...)

@@ -97,17 +97,12 @@ func (r *faultRun) countHonestGroups() int {
 
 func (r *faultRun) requireUpload(file *content) {
 	groupCount, err := r.countHonestGroups(), r.uploadContent(file, uploadFaults{})
+	if err != nil {
+		r.logSlots(file)
+	}
 	r.withLock(func() {
 		if r.oracle.counts["uploads in a quiet period"]++; err != nil {
 			r.oracle.counts["refusals in a quiet period"]++
-			if record, _ := r.leader.Load().readFile(file.fileID); record.VolumeId != 0 {
-				volume := r.leader.Load().getVolume(record.VolumeId)
-				for _, holder := range volume.Holders {
-					if volume.ListSlots(&holder).Contains(record.Generation) {
-						r.oracle.logEvent("file %d: peer %d has a slot under placement %d", file.index, holder.PeerID, holder.Placement)
-					}
-				}
-			}
 			r.oracle.checkRefusal(file, groupCount, err)
 		}
 	})

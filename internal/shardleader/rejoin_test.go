@@ -113,10 +113,14 @@ func TestOnlyReachableCopyStaysOverTheLimit(t *testing.T) {
 		if copies := s.listReadableCopies(file); !slices.Equal(copies, []uint64{returning}) || s.getStatus().OverLimitFiles != 1 {
 			s.t.Fatalf("readable copies are on %v and status is %v; expected peer %d, reported as over the limit", copies, s.getStatus(), returning)
 		}
+		report, err := s.leader.Load().CheckShard(s.t.Context(), &wire.CheckShardRequest{MaxFindings: 10})
+		if s.require(err); report.ProblemCounts[wire.ProblemOverLimit] != 1 {
+			s.t.Fatalf("fsck reports %v; expected one file with the problem %s", report, wire.ProblemOverLimit)
+		}
 		s.setOnline(true, others[0])
 		time.Sleep(policyHour)
-		if copies := s.listDiskCopies(file); slices.Contains(copies, returning) || s.getStatus().OverLimitFiles != 0 {
-			s.t.Fatalf("copies are on %v and status is %v; expected peer %d to be dropped", copies, s.getStatus(), returning)
+		if copies := s.listDiskCopies(file); len(copies) != 3 || s.getStatus().OverLimitFiles != 0 {
+			s.t.Fatalf("copies are on %v and status is %v; expected 3 copies", copies, s.getStatus())
 		}
 	})
 }
