@@ -11,7 +11,9 @@ import (
 
 // removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
 // A generation is never live again, so the order needs no command, and the peer's claim changes nothing in the catalog.
-func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) error {
+func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
 	for volumeID, dead := range listed {
 		if volume := l.Shard.GetVolume(volumeID); volume != nil {
 			dead = dead.Intersect(volume.ListDead())
@@ -25,16 +27,14 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 			continue
 		}
 		if err := l.removeListedFiles(ctx, peerID, volumeID, dead); err != nil {
-			return fmt.Errorf("remove dead files of volume %016x on peer %016x: %w", volumeID, peerID, err)
+			failure = fmt.Errorf("remove dead files of volume %016x on peer %016x: %w", volumeID, peerID, err)
 		}
 	}
-	return nil
+	return failure
 }
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
 func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
 	request, route := &wire.ListFilesRequest{VolumeId: volumeID}, l.Network.Route(peerID)
 	for {
 		page, err := wire.ListFiles.Call(ctx, route, request)

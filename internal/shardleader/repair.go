@@ -83,8 +83,15 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 			}
 			m.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}, CompletionBytes: job.transferredBytes})
 			return err
-		}, nil)
+		}, func(err error) { m.inventoryAfterFailure(job, err) })
 		return
+	}
+}
+
+// inventoryAfterFailure finds the copies that a job wrote although their confirmation was lost.
+func (m *maintenance) inventoryAfterFailure(job *copyJob, err error) {
+	if err != nil && job.transferredBytes > 0 {
+		m.queueInventory(m.getPeer(job.destination.PeerID))
 	}
 }
 
@@ -199,7 +206,8 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	}
 	others := slices.DeleteFunc(m.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
-	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(error) {
+	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(err error) {
+		m.inventoryAfterFailure(job, err)
 		work.repairing = ""
 		if work.transfer.failureCount >= 2 && job.destination.State != catalog.HolderStaged {
 			if work.failedDestinations == nil {

@@ -120,6 +120,10 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 			if err = l.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
 				continue
 			}
+			// A repair may have reserved the last slot for a holder that the upload can use.
+			if plan = l.planIntent(file, failedPeerIDs); plan.getSpread().covers(groupSpread) {
+				return plan, nil
+			}
 			reason += ": " + err.Error()
 		}
 		return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
