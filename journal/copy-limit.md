@@ -127,3 +127,38 @@ One of 21 seeds at `cc79b39` left two files at 5 copies of 4, and refused two re
   only rejoining holders had thus blocked every drop in its volume. The check now covers the holder's own files.
 - Rejoining holders that each added a group left the reserved slot to one another. A holder that adds a group now takes it.
 - Each refused upload renewed the timeout that protects empty holders from a drop. A refused upload of known content no longer does.
+
+## Slots of single files
+
+This replaces slot order, reserved slots and the rule that only a rejoining holder loses copies.
+
+**Problem.** The limit was computed in six functions, and each stronger check found another gap. With copies in only two churn groups, holders that expired
+through several repairs and then returned left 21 copies at a limit of 12, for good, and a repeated upload was refused. Seeds 72 and 168 of the random
+fault test wrote over the limit; it ran only eight seeds. Four peers that listed a deleted generation and failed its removal stopped a file's repair.
+
+| Option | Result |
+| --- | --- |
+| Slots of volumes, with slot order and reserved slots | Removed (`547a239`). A rejoining holder had copies but no slot, so every writer needed a second count, and group spread could keep an excess for ever. |
+| Always drop the returning copy | Not built. It discards the only copy of a third group even when two holders share a group. |
+| Each file has `target + spare` slots. A write needs a free one. An existing copy takes one regardless, and an eviction of any reachable holder ends the excess. | Built, in `internal/catalog/slots.go`. |
+
+The chosen option is close to "reserve each file on each holder", rejected above for its three costs. The fifth set, `Unreserved`, is empty for a holder of every file. The
+intent and the staged holder were Raft entries already, and now carry the reservation. The surplus tombstone is the fence. In return, the state
+machine alone decides whether a write is allowed, and the policy only chooses which slot goes.
+
+Cost: the limit comes before the floor, so an eviction can leave fewer than `floor` reachable copies while departed holders fill the other slots.
+
+### What the random fault simulation found
+
+The old test asked the catalog which copies to exempt. The new oracle (`6152683`) uses only the mock disks and the clients' results, over `spare` 0 to 4, with
+unobserved visits and lying peers. At first 35 of its 200 seeds failed. The fixes were not counted separately.
+
+| Finding | Fix |
+| --- | --- |
+| The cleanup dropped an upload's new holders as empty. | It leaves a volume alone while an upload is getting slots (`21af1bc`). |
+| An upload reserved slots that could not give it three groups, and a peer that departs keeps its slot. | None is reserved unless there are enough (`21af1bc`). |
+| An eviction for an upload takes the holder's inventory first, so a false inventory blocked the upload. | A false claim no longer fails that step (`21af1bc`). |
+| A file below `floor` and at the limit could not be repaired while a distrusted peer had a slot. | That slot is evicted (`a9031a8`). |
+| A transfer wrote copies, and its confirmation was lost. | A failed transfer that moved bytes queues an inventory of its destination (`6ee1266`). |
+
+The last fix is the inventory that was rejected above as incomplete. Abandoned uploads of known content now get one too.
