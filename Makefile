@@ -1,7 +1,8 @@
 GO ?= go
 TEST_FLAGS ?=
+OLD_RELEASE ?= e21b538
 
-.PHONY: build demo test check check-planted-bugs lint generate release clean
+.PHONY: build demo test test-race check check-planted-bugs check-upgrade lint generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -13,12 +14,24 @@ demo: build
 test:
 	$(GO) test -timeout 10m $(TEST_FLAGS) ./...
 
+# The race detector slows the random fault simulation, so that runs fewer seeds here.
+test-race:
+	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
+	$(GO) test -timeout 10m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds 15
+
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
 check: build
 	bin/holdfast-lab check --seeds 21 --duration 150s --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
 
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
+
+# A rolling upgrade under load from OLD_RELEASE, a Git revision, to the working tree.
+check-upgrade:
+	rm -rf bin/.old-release && mkdir -p bin/.old-release
+	git archive $(OLD_RELEASE) | tar -x -C bin/.old-release
+	CGO_ENABLED=0 $(GO) build -C bin/.old-release -trimpath -buildvcs=false -o holdfast ./cmd/holdfast
+	$(GO) test -count 1 -v ./internal/e2e -run TestRollingUpgrade -old-executable '$(CURDIR)/bin/.old-release/holdfast'
 
 lint:
 	$(GO) vet ./...

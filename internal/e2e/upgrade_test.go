@@ -1,0 +1,323 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/httpfetch"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+var oldExecutable = flag.String("old-executable", "", "absolute path of the previous release's holdfast, for TestRollingUpgrade")
+
+const (
+	upgradeBucket      = "upgrade"
+	upgradeWorkerCount = 4
+)
+
+// TestRollingUpgrade follows the upgrade procedure of docs/deployment.md under load, and leaves half of the peers old.
+func TestRollingUpgrade(t *testing.T) {
+	if *oldExecutable == "" {
+		t.Skip("-old-executable is not set; run make check-upgrade")
+	}
+	c := startOldCluster(t)
+	c.require(c.client.CreateBucket(t.Context(), upgradeBucket))
+	load := startUpgradeLoad(c)
+	load.waitForRounds()
+	for _, role := range []string{localcluster.RoleCoordinator, localcluster.RoleGateway, localcluster.RolePeer} {
+		for index, node := range c.Manifest().Nodes {
+			if node.Role != role || role == localcluster.RolePeer && index%2 == 0 {
+				continue
+			}
+			if role == localcluster.RoleCoordinator && c.Client().GetDirectory().HasCatalogVersion(wire.CurrentCatalogVersion) {
+				t.Fatalf("the catalog version rose before the upgrade of %s", node.Name)
+			}
+			c.upgradeNode(node)
+			load.waitForRounds()
+		}
+	}
+	expectS3Value(t, "the catalog version", c.Client().GetDirectory().CatalogVersion, wire.CurrentCatalogVersion)
+	load.stopWorkers()
+	load.checkFinalState()
+	c.runOperatorCommand(cliutil.ExitSuccess, &map[string]any{}, "fsck", "--verify", "--names")
+
+	files := map[string]string{"note": "text", "photo": string(makeContent(300_000))}
+	environment, outputDirectory := []string{"HOLDFAST_CLUSTER=" + c.GetManifestPath()}, t.TempDir()
+	runProgram(t, environment, *oldExecutable, "put", c.writeTree(files), upgradeBucket+"/old-client/")
+	runProgram(t, environment, *oldExecutable, "get", upgradeBucket+"/old-client/", outputDirectory)
+	c.expectTree(outputDirectory, files)
+}
+
+// startOldCluster runs a cluster that the old release has created. Each node's program is a symbolic link of its own.
+func startOldCluster(t *testing.T) *testCluster {
+	return startCluster(t, func(options *localcluster.Options) {
+		directory, programDirectory := options.Directory, t.TempDir()
+		command := exec.CommandContext(t.Context(), *oldExecutable,
+			"cluster", "up", "--directory", directory, "--base-port=0", "--coordinators=3", "--gateways=2", "--peers=16")
+		launcher := mustSucceed(childprocess.Start(command, filepath.Join(programDirectory, "launcher.log"), func(*os.ProcessState) {}))(t)
+		(&testCluster{t: t}).waitUntil(func() error {
+			_, err := os.Stat(filepath.Join(directory, localcluster.ManifestFileName))
+			return err
+		})
+		testutil.RequireNoError(t, launcher.Stop(waitTimeout))
+		stored, _, err := localcluster.LoadOptions(directory)
+		testutil.RequireNoError(t, err)
+		*options = stored
+		options.Executable = *oldExecutable
+		options.EditNode = func(node *localcluster.Node) {
+			node.Command[0] = filepath.Join(programDirectory, node.Name)
+			testutil.RequireNoError(t, os.Symlink(*oldExecutable, node.Command[0]))
+		}
+	})
+}
+
+// upgradeNode restarts a node with the current build, and waits until it is ready.
+func (c *testCluster) upgradeNode(node localcluster.Node) {
+	c.require(errors.Join(os.Remove(node.Command[0]), os.Symlink(executable, node.Command[0]), syscall.Kill(node.PID, syscall.SIGTERM)))
+	// StartNode fails until the old process has exited.
+	c.waitUntil(func() error { return c.StartNode(node.Name) })
+	for _, argument := range node.Command {
+		if name, address, _ := strings.Cut(argument, "="); name == "--http-address" || name == "--metrics-address" {
+			c.waitUntil(func() error {
+				_, err := httpfetch.FetchBody(c.t.Context(), "http://"+address+"/healthz")
+				return err
+			})
+		}
+	}
+	c.waitForPeersOnline(int64(len(c.options.Peers)))
+}
+
+// statusCounter is an http.RoundTripper that counts responses by status code, and transport errors under 0.
+type statusCounter struct {
+	mutex  sync.Mutex
+	counts map[int]int
+}
+
+func (s *statusCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.counts[0]++
+	} else {
+		s.counts[response.StatusCode]++
+	}
+	return response, err
+}
+
+// upgradeLoad sends requests through a client that retries. Any error that outlasts the retries fails the test.
+type upgradeLoad struct {
+	*testCluster
+	workers     []*upgradeWorker
+	responses   *statusCounter
+	stopWorkers func()
+}
+
+// upgradeWorker is the only writer of its files and names, so it knows the one correct answer to each read.
+type upgradeWorker struct {
+	archive       *client.Client
+	keyPrefix     string
+	live, deleted []testFile
+	objects       map[string][]byte
+	roundCount    atomic.Int64
+	longestRound  time.Duration
+}
+
+func startUpgradeLoad(c *testCluster) *upgradeLoad {
+	load := &upgradeLoad{testCluster: c, responses: &statusCounter{counts: map[int]int{}}}
+	options := client.Options{Gateways: c.Manifest().Gateways, Token: c.Manifest().Token, HTTPClient: &http.Client{Transport: load.responses}}
+	running, cancel := context.WithCancel(c.t.Context())
+	var workers sync.WaitGroup
+	load.stopWorkers = func() { cancel(); workers.Wait() }
+	c.t.Cleanup(load.stopWorkers)
+	for index := range upgradeWorkerCount {
+		worker := &upgradeWorker{keyPrefix: fmt.Sprint(index, "/"), objects: map[string][]byte{}}
+		load.workers = append(load.workers, worker)
+		workers.Go(func() {
+			for syncutil.Sleep(running, 50*time.Millisecond) {
+				startTime := time.Now()
+				if err := worker.runRound(c.t.Context(), options); err != nil {
+					c.t.Errorf("worker %d: %v", index, err)
+					return
+				}
+				worker.longestRound = max(worker.longestRound, time.Since(startTime))
+				worker.roundCount.Add(1)
+			}
+		})
+	}
+	return load
+}
+
+// waitForRounds waits until every worker has sent each kind of request to the current mix of releases.
+func (l *upgradeLoad) waitForRounds() {
+	var expectedCounts []int64
+	for _, worker := range l.workers {
+		expectedCounts = append(expectedCounts, worker.roundCount.Load()+8)
+	}
+	for index, worker := range l.workers {
+		l.waitUntil(func() error {
+			if l.t.Failed() {
+				l.t.FailNow()
+			}
+			if count := worker.roundCount.Load(); count < expectedCounts[index] {
+				return fmt.Errorf("worker %d has finished %d rounds; expected %d", index, count, expectedCounts[index])
+			}
+			return nil
+		})
+	}
+}
+
+// runRound uses a new client, because one that has seen a gateway restart avoids that gateway for 30 s.
+func (w *upgradeWorker) runRound(ctx context.Context, options client.Options) (err error) {
+	if w.archive, err = client.New(options); err != nil {
+		return err
+	}
+	return errors.Join(w.runHashRound(ctx), w.runNameRound(ctx))
+}
+
+// runHashRound uploads a file, repeats an earlier upload, deletes a file in every third round, and reads all three kinds.
+func (w *upgradeWorker) runHashRound(ctx context.Context) error {
+	roundIndex := w.roundCount.Load()
+	content := makeContent([]int{100, 20_000, 300_000, 1_500_000}[roundIndex%4])
+	result, err := w.archive.PutBytes(ctx, content)
+	if err != nil {
+		return fmt.Errorf("upload: %w", err)
+	}
+	copies, err := w.archive.ListCopies(ctx, result.SHA256)
+	if err != nil || len(copies.Copies) < wire.AcknowledgementGroups {
+		return errors.Join(err, fmt.Errorf("the acknowledged file %s has %d copies", result.SHA256, len(copies.Copies)))
+	}
+	w.live = append(w.live, testFile{content, result.SHA256, copies.FileID})
+	if repeated, err := w.archive.PutBytes(ctx, w.live[rand.N(len(w.live))].content); err != nil || repeated.Created {
+		return errors.Join(err, fmt.Errorf("a repeated upload returned %+v; expected a known file", repeated))
+	}
+	for _, file := range []testFile{w.live[len(w.live)-1], w.live[rand.N(len(w.live))]} {
+		if err := w.checkFile(ctx, file.hash, file.content); err != nil {
+			return err
+		}
+	}
+	if roundIndex%3 != 0 {
+		return w.checkFile(ctx, w.deleted[rand.N(len(w.deleted))].hash, nil)
+	}
+	index := rand.N(len(w.live))
+	file := w.live[index]
+	if err := w.archive.Delete(ctx, file.hash); err != nil {
+		return fmt.Errorf("delete %s: %w", file.hash, err)
+	}
+	w.live, w.deleted = slices.Delete(w.live, index, index+1), append(w.deleted, file)
+	return w.checkFile(ctx, file.hash, nil)
+}
+
+// runNameRound creates, overwrites or deletes one of a few keys, and reads it before and after.
+func (w *upgradeWorker) runNameRound(ctx context.Context) error {
+	name := client.Name{Bucket: upgradeBucket, Key: fmt.Sprint(w.keyPrefix, rand.N(12))}
+	err := w.checkObject(ctx, name.Key)
+	switch {
+	case err != nil:
+		return err
+	case w.roundCount.Load()%4 == 3:
+		delete(w.objects, name.Key)
+		err = w.archive.DeleteObject(ctx, name)
+	default:
+		content := makeContent(5000)
+		w.objects[name.Key] = content
+		_, err = w.archive.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)), client.PutOptions{Overwrite: true})
+	}
+	if err != nil {
+		return fmt.Errorf("change %v: %w", name, err)
+	}
+	return w.checkObject(ctx, name.Key)
+}
+
+func (w *upgradeWorker) checkFile(ctx context.Context, hash string, expected []byte) error {
+	var body bytes.Buffer
+	_, err := w.archive.Get(ctx, hash, &body)
+	return compareRead(hash, body.Bytes(), expected, err)
+}
+
+func (w *upgradeWorker) checkObject(ctx context.Context, key string) error {
+	var body bytes.Buffer
+	_, err := w.archive.GetObject(ctx, client.Name{Bucket: upgradeBucket, Key: key}, &body)
+	return compareRead(key, body.Bytes(), w.objects[key], err)
+}
+
+// compareRead expects client.ErrNotFound if expected is nil.
+func compareRead(label string, actual, expected []byte, readErr error) error {
+	if expected == nil && errors.Is(readErr, client.ErrNotFound) || expected != nil && readErr == nil && bytes.Equal(actual, expected) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the read of %s returned %d bytes, %.8x; expected %d, %.8x", label, len(actual), actual, len(expected), expected), readErr)
+}
+
+// checkFinalState compares every file, name and disk with the stopped workers' records.
+func (l *upgradeLoad) checkFinalState() {
+	ctx := l.t.Context()
+	for index, worker := range l.workers {
+		l.t.Logf("worker %d: %d rounds, the longest of %v", index, worker.roundCount.Load(), worker.longestRound)
+		for _, file := range worker.live {
+			l.require(worker.checkFile(ctx, file.hash, file.content))
+			expectS3Value(l.t, "the confirmation of "+file.hash, mustSucceed(worker.archive.Confirm(ctx, file.hash))(l.t), true)
+		}
+		for _, file := range worker.deleted {
+			l.require(worker.checkFile(ctx, file.hash, nil))
+		}
+		objectCount := 0
+		for object, err := range worker.archive.ListObjects(ctx, client.Name{Bucket: upgradeBucket, Key: worker.keyPrefix}) {
+			l.require(err)
+			l.require(worker.checkObject(ctx, object.Key))
+			objectCount++
+		}
+		expectS3Value(l.t, "the number of keys under "+worker.keyPrefix, objectCount, len(worker.objects))
+	}
+	l.waitUntil(l.checkDiskCopies)
+	l.t.Logf("responses by status code: %v", l.responses.counts)
+	expectS3Value(l.t, "the number of internal errors", l.responses.counts[http.StatusInternalServerError], 0)
+}
+
+func (l *upgradeLoad) checkDiskCopies() error {
+	copyCounts := map[string]int{}
+	for _, name := range l.listNodes(localcluster.RolePeer) {
+		for _, status := range mustSucceed(peer.Inspect(l.getDataDirectory(name)))(l.t) {
+			if status.Intact {
+				copyCounts[fmt.Sprint(status.FileID)]++
+			}
+		}
+	}
+	for _, worker := range l.workers {
+		for _, file := range worker.live {
+			if count, limit := copyCounts[file.fileID], l.options.Settings.GetCopyLimit(); count < wire.AcknowledgementGroups || count > limit {
+				return fmt.Errorf("file %s has %d copies; expected %d to %d", file.hash, count, wire.AcknowledgementGroups, limit)
+			}
+		}
+		for _, file := range worker.deleted {
+			if count := copyCounts[file.fileID]; count > 0 {
+				return fmt.Errorf("the deleted file %s has %d copies", file.hash, count)
+			}
+		}
+	}
+	return nil
+}
