@@ -84,6 +84,9 @@ var plantedBugs = []struct {
 	{"TwoGroupsSuffice", RuleAcknowledgement, defaultCluster, uploadToTwoGroups, []SourceEdit{
 		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
 	}},
+	{"CompletionSkipsConfirmation", RuleAcknowledgement, smallCluster, completeUploadWithOneHolder, []SourceEdit{
+		{"internal/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
+	}},
 	{"PeerDoesNotSync", RuleAcknowledgement, smallCluster, cutPowerAfterUpload, []SourceEdit{
 		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
@@ -92,6 +95,9 @@ var plantedBugs = []struct {
 	}},
 	{"NotFoundWithoutCatalog", RuleNotFound, smallCluster, readWithoutCoordinators, []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
+	}},
+	{"ForgottenFileIsAbsent", RuleNotFound, smallCluster, readForgottenFiles, []SourceEdit{
+		{"internal/shardleader/rollback.go", "if !l.Shard.GetMeta().History.GetMayLackFiles() {", "if true {"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
@@ -119,6 +125,12 @@ var plantedBugs = []struct {
 	{"CacheIgnoresDeletes", RuleDeleteVisible, smallCluster, readAfterDelete, []SourceEdit{
 		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
+	{"UnconfirmedDeleteIsFinal", RuleDeleteVisible, smallCluster, readAfterDeleteAtCutOffGateway, []SourceEdit{
+		{"internal/gateway/delete.go", "len(failures) > 0 {", "false {"},
+	}},
+	{"CachedDirectoryIsTrusted", RuleCredential, smallCluster, restoreGatewayDisk, []SourceEdit{
+		{"internal/clusterclient/confirm.go", "newest != own && ", ""},
+	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
 	}},
@@ -126,11 +138,14 @@ var plantedBugs = []struct {
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "cmp.Or(dead, holder.Unremoved)", "cmp.Or(dead, holder.Unremoved).Union(volume.Live)"},
+		{"internal/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, []SourceEdit{
 		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
 		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+	}},
+	{"ExcessIsNeverTrimmed", RuleRejoinLimit, expiringCluster, returnExpiredHolder, []SourceEdit{
+		{"internal/shardleader/cleanup.go", "m.startTrim(ctx, state, plan.excess)", ""},
 	}},
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
