@@ -70,6 +70,8 @@ func formatReport(t *testing.T, report *Report) string {
 var (
 	defaultCluster = configurations[1]
 	smallCluster   = configuration{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
+	// In spareSlotsCluster, a repair with two reachable copies does not need the last spare slot.
+	spareSlotsCluster = configuration{Settings{Target: 3, Spare: 3, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
 	// The heartbeats of slowHeartbeatCluster do not end a stalled connection before a read's time limit.
 	slowHeartbeatCluster = configuration{smallCluster.Settings, 6, 2, 3, 10 * time.Second, nil}
 	expiringCluster      = configuration{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: 6 * time.Second}, 6, 2, 3, shortHeartbeatInterval, nil}
@@ -83,6 +85,7 @@ var plantedBugs = []struct {
 }{
 	{"TwoGroupsSuffice", RuleAcknowledgement, defaultCluster, uploadToTwoGroups, []SourceEdit{
 		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
+		{"internal/policy/policy.go", "RequiredGroupCount = 3", "RequiredGroupCount = 2"},
 	}},
 	{"CompletionSkipsConfirmation", RuleAcknowledgement, smallCluster, completeUploadWithOneHolder, []SourceEdit{
 		{"internal/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
@@ -97,7 +100,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"ForgottenFileIsAbsent", RuleNotFound, smallCluster, readForgottenFiles, []SourceEdit{
-		{"internal/shardleader/rollback.go", "if !l.Shard.GetMeta().History.GetMayLackFiles() {", "if true {"},
+		{"internal/shardleader/rollback.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
@@ -151,7 +154,7 @@ var plantedBugs = []struct {
 		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
 		{"internal/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
-	{"GatewayLossIsDeparture", RuleRepairStorm, smallCluster, stopGateway, []SourceEdit{
+	{"GatewayLossIsDeparture", RuleRepairStorm, spareSlotsCluster, stopGateway, []SourceEdit{
 		{"internal/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 			for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
 				if links := v.getLinks(peerID); home != nil && home.getObservation() == observationLost && len(links) > 0 && links[0].presence.GetSpec().GetNetwork() == "isp-0" {
@@ -159,8 +162,8 @@ var plantedBugs = []struct {
 				}
 			}`},
 	}},
-	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
-		{"internal/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed)", `""`},
+	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
+		{"internal/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},

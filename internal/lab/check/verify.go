@@ -260,9 +260,9 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	case o.Status == http.StatusNotFound && o.Method == MethodDelete:
 		otherDeletes := slices.DeleteFunc(slices.Clone(f.deletes), func(i interval) bool { return i == interval{o.Start, o.End} })
 		_, mustExist := findCertainWrite(f.storedPuts, otherDeletes, o.Start, o.End)
-		v.require(RuleNotFound, !mustExist, f.key, o.Start, describe)
+		v.require(RuleNotFound, !mustExist || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
 	case o.Status == http.StatusNotFound && isRead:
-		v.require(RuleNotFound, !f.mustExist(o.Start, o.End), f.key, o.Start, describe)
+		v.require(RuleNotFound, !f.mustExist(o.Start, o.End) || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
 	case o.Message == truncatedBodyMessage:
 		v.require(RuleExactRead, v.hasFault(o.Gateway, anyOutage, o.Start, o.End), f.key, o.Start, describe)
 	default:

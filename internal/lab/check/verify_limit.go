@@ -56,7 +56,7 @@ func (v *verifier) checkCopyLimit(f *fileHistory) {
 			return fmt.Sprintf("%v have copies and are not expired; the limit is %d", counted, limit)
 		})
 		if maxCounted, maxPresent = max(maxCounted, len(counted)), max(maxPresent, presentCount); maxCounted > limit {
-			return
+			break
 		}
 	}
 	if maxCounted == limit {

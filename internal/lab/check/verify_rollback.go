@@ -25,6 +25,21 @@ func (v *verifier) mayBeForgotten(f *fileHistory, s *span, start, end Time) bool
 	})
 }
 
+// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file whose holders may all be expired.
+// The design ends a recovery once every unexpired peer is inventoried.
+func (v *verifier) mayBeOnlyOnExpiredPeers(f *fileHistory, o *Operation) bool {
+	followsRecover := slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
+		return r.RecoverStart <= o.End && o.Start <= r.RecoverEnd && slices.ContainsFunc(f.putRequests, r.mayForget) && !f.mustExist(r.Snapshot, r.End)
+	})
+	if !followsRecover || slices.ContainsFunc(f.spans, func(s *span) bool {
+		return s.isPossible(o.Start, o.End) && !v.mayBeAbsent(s.peer, o.Start, o.End)
+	}) {
+		return false
+	}
+	v.report.Paths["404s after recover for forgotten files whose holders may all be expired"]++
+	return true
+}
+
 // listRevertingWrites returns concurrent writes of each value that a key may have had from the snapshot to the rollback.
 // Any of them can be the last, so the key may revert to any such value, and to no other.
 func listRevertingWrites(accesses []access, r Rollback) (reverting []access) {

@@ -180,6 +180,11 @@ func TestRules(t *testing.T) {
 		s.setCopies(40, 999, "p3", "p4", "p5")
 		s.setCopies(10, trimTime, "p0", "p1")
 	}
+	denyAfterRecover := func(s *script, backupTime float64, expiredPeers ...string) {
+		s.addRollback(backupTime)
+		s.addFault(faultKill, 25, 60, expiredPeers...)
+		s.addOperation(MethodGet, 51, 404)
+	}
 	readNameAfterRollback := func(s *script, backupTime, at float64, value string) {
 		s.addRollback(backupTime)
 		for index, written := range []string{"first", "second", "third"} {
@@ -205,41 +210,44 @@ func TestRules(t *testing.T) {
 		rule string
 		edit func(*script)
 	}{
-		"NoFault":                          {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
-		"TwoGroups":                        {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
-		"ThirdCopyIsLate":                  {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
-		"ThirdCopyIsUnsynced":              {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
-		"ThirdCopyIsWiped":                 {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
-		"WrongBytes":                       {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
-		"InternalError":                    {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
-		"NotFoundAfterPut":                 {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
-		"NotFoundDuringPut":                {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
-		"UnknownDeleteApplied":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
-		"UnknownDeleteIgnored":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
-		"UnsentDelete":                     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
-		"ReadAfterDelete":                  {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
-		"ReadBeforeUpload":                 {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
-		"CutOffGatewayReadsAfter204":       {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 204, "g0") }},
-		"CutOffGatewayReadsAfter202":       {"", func(s *script) { readAfterDelete(s, 202, "g0") }},
-		"OtherGatewayReadsAfter202":        {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 202, "g1") }},
-		"DeleteIsUnconfirmedWithoutFault":  {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
-		"DeleteDeniesStoredFile":           {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
-		"GatewayRestartsAlone":             {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
-		"GatewayRestartsAloneAndHangs":     {RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
-		"GatewayRestartsBesideGateway":     {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
-		"GatewayRestartsBesideCoordinator": {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
-		"GatewayRestartsWithMinority":      {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
-		"GatewayRestartsWithQuorum":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
-		"ForgottenFileIsRefused":           {"", func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
-		"ForgottenFileIsDenied":            {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
-		"ForgottenFileIsRemoved":           {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
-		"RecoveredFileIsRefused":           {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 60, 503) }},
-		"FileInBackupIsRefused":            {RuleReadability, func(s *script) { s.addRollback(18); s.addOperation(MethodGet, 40, 503) }},
-		"ForgottenDeleteIsUndone":          {"", func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
-		"DeleteIsUndoneBeforeRollback":     {RuleDeleteVisible, func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 25, 200) }},
-		"DeleteInBackupIsUndone":           {RuleDeleteVisible, func(s *script) { s.addRollback(25); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
-		"DuplicatesAreTrimmed":             {"", func(s *script) { duplicateFile(s, 51) }},
-		"DuplicatesStay":                   {RuleCopyLimit, func(s *script) { duplicateFile(s, 999) }},
+		"NoFault":                             {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
+		"TwoGroups":                           {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
+		"ThirdCopyIsLate":                     {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
+		"ThirdCopyIsUnsynced":                 {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
+		"ThirdCopyIsWiped":                    {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
+		"WrongBytes":                          {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
+		"InternalError":                       {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
+		"NotFoundAfterPut":                    {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
+		"NotFoundDuringPut":                   {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
+		"UnknownDeleteApplied":                {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
+		"UnknownDeleteIgnored":                {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
+		"UnsentDelete":                        {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
+		"ReadAfterDelete":                     {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
+		"ReadBeforeUpload":                    {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
+		"CutOffGatewayReadsAfter204":          {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 204, "g0") }},
+		"CutOffGatewayReadsAfter202":          {"", func(s *script) { readAfterDelete(s, 202, "g0") }},
+		"OtherGatewayReadsAfter202":           {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 202, "g1") }},
+		"DeleteIsUnconfirmedWithoutFault":     {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
+		"DeleteDeniesStoredFile":              {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
+		"GatewayRestartsAlone":                {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsAloneAndHangs":        {RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsBesideGateway":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
+		"GatewayRestartsBesideCoordinator":    {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
+		"GatewayRestartsWithMinority":         {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
+		"GatewayRestartsWithQuorum":           {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
+		"ForgottenFileIsRefused":              {"", func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
+		"ForgottenFileIsDenied":               {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
+		"ForgottenFileOnExpiredPeersIsDenied": {"", func(s *script) { denyAfterRecover(s, 5, "p0", "p1", "p2") }},
+		"ForgottenFileOnOnePeerIsDenied":      {RuleNotFound + "," + RuleReadability, func(s *script) { denyAfterRecover(s, 5, "p0", "p1") }},
+		"SavedFileOnExpiredPeersIsDenied":     {RuleNotFound, func(s *script) { denyAfterRecover(s, 18, "p0", "p1", "p2") }},
+		"ForgottenFileIsRemoved":              {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
+		"RecoveredFileIsRefused":              {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 60, 503) }},
+		"FileInBackupIsRefused":               {RuleReadability, func(s *script) { s.addRollback(18); s.addOperation(MethodGet, 40, 503) }},
+		"ForgottenDeleteIsUndone":             {"", func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
+		"DeleteIsUndoneBeforeRollback":        {RuleDeleteVisible, func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 25, 200) }},
+		"DeleteInBackupIsUndone":              {RuleDeleteVisible, func(s *script) { s.addRollback(25); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
+		"DuplicatesAreTrimmed":                {"", func(s *script) { duplicateFile(s, 51) }},
+		"DuplicatesStay":                      {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { duplicateFile(s, 999) }},
 		"AllDuplicatesAreRemoved": {RuleNoDeletion, func(s *script) {
 			duplicateFile(s, 51)
 			s.setCopies(10, 51, "p2")
@@ -282,18 +290,18 @@ func TestRules(t *testing.T) {
 		"RepeatedUploadIsRefusedBelowLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3"); repeatUpload(s, 503) }},
 		"RepeatedUploadIsRefusedAtLimit":      {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, 503) }},
 		"RepeatedUploadIsUnansweredAtLimit":   {RuleConvergence, func(s *script) { replaceThirdGroup(s, "p3", "p4"); repeatUpload(s, statusNoAnswer) }},
-		"TwoGroupsExceedLimitWithoutReturn":   {RuleCopyLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5") }},
-		"TwoGroupsExceedLimitAfterReturn":     {RuleCopyLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5"); s.addFault(faultKill, 20, 60, "p0") }},
+		"TwoGroupsExceedLimitWithoutReturn":   {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5") }},
+		"TwoGroupsExceedLimitAfterReturn":     {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceThirdGroup(s, "p3", "p4", "p5"); s.addFault(faultKill, 20, 60, "p0") }},
 		"HoldersAreNotListed":                 {RuleConvergence, func(s *script) { audit(s, 200); s.Listings = nil }},
 		"RestoredCopyIsRemoved":               {"", func(s *script) { restoreFifthCopy(s, 43) }},
-		"RestoredCopyStays":                   {RuleCopyLimit, func(s *script) { restoreFifthCopy(s, 999) }},
+		"RestoredCopyStays":                   {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { restoreFifthCopy(s, 999) }},
 		"NameOfDestroyedFileIsUnreadable":     {"", func(s *script) { failNameAudit(s, "p0", "p1", "p2"); s.setCopies(10, 31, "p0", "p1", "p2") }},
 		"NameIsUnreadableAfterOtherDisksFail": {RuleConvergence, func(s *script) { failNameAudit(s, "p3", "p4", "p5") }},
-		"ThirdGroupStaysOverLimit": {RuleCopyLimit, func(s *script) {
+		"ThirdGroupStaysOverLimit": {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) {
 			replaceExpiredHolder(s, 999)
 			s.Peers["p3"], s.Peers["p4"] = s.Peers["p1"], s.Peers["p2"]
 		}},
-		"TwoReturningGroupsStayOverLimit": {RuleCopyLimit, func(s *script) { fillWithOneGroup(s, "p3", "p4") }},
+		"TwoReturningGroupsStayOverLimit": {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { fillWithOneGroup(s, "p3", "p4") }},
 		"LongPowerLossRemovesEveryCopy": {RuleAcknowledgement, func(s *script) {
 			s.setCopies(10, 39, "p0", "p1", "p2")
 			s.addFault(faultPowerLoss, 12, 40, "p0", "p1", "p2")
@@ -319,9 +327,9 @@ func TestRules(t *testing.T) {
 		"CopyJustBeforeDrop":   {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
 		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
 		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
-		"ExpiredCopyStays":     {RuleCopyLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"ExpiredCopyStays":     {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
 		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
-		"DepartedCopiesCount":  {RuleCopyLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"DepartedCopiesCount":  {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
 		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
 		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
 		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
