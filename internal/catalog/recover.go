@@ -32,6 +32,11 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 			t.recoverFile(volume, entry, command, outcome)
 		}
 	}
+	for _, entry := range command.UnconfirmedFiles {
+		if volume.Unknown.Contains(entry.Generation) {
+			t.recordUnconfirmedCopy(entry.FileId)
+		}
+	}
 	recovered := volume.Live.Subtract(live)
 	volume.Inherited = volume.Inherited.Union(recovered)
 	for index := range volume.Holders {
@@ -50,6 +55,7 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 	if volume.Unknown.Contains(entry.Generation) {
 		volume.Unknown = volume.Unknown.Subtract(seqset.Of(entry.Generation))
 		t.write(makeKey(prefixManifest, volume.ID, entry.Generation), entry)
+		t.forgetUnconfirmedCopy(entry.FileId)
 	}
 }
 

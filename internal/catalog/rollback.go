@@ -20,6 +20,7 @@ const (
 	prefixTermEnd     = 't' // term ID -> the change count at which the term ended
 	prefixInventoried = 'w' // peer ID -> empty; the peers inventoried since the rollback, while it may lack files
 	prefixHashDelete  = 'k' // file ID -> empty; the deletes by hash of the same period
+	prefixUnrecorded  = 'q' // file ID -> empty; the verified files that recovery found on too few peers
 )
 
 func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Result {
@@ -133,6 +134,24 @@ func IsDeletedSinceRollback(reader pebble.Reader, fileID []byte) (bool, error) {
 	return readRecord(reader, makeIDKey(prefixHashDelete, fileID), &wire.Empty{})
 }
 
+// HasUnconfirmedCopy reports whether recovery verified a copy of a file, and lacked the witnesses to record it.
+// That outlasts the recovery, because the other holders may be expired, or missing from the rolled-back roster.
+func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
+	return readRecord(reader, makeIDKey(prefixUnrecorded, fileID), &wire.Empty{})
+}
+
+func (t *shardTransaction) recordUnconfirmedCopy(fileID []byte) {
+	if file := t.readFile(fileID); t.meta.History.GetMayLackFiles() && !t.isDeletedByClient(fileID, file) {
+		t.write(makeIDKey(prefixUnrecorded, fileID), &wire.Empty{})
+	}
+}
+
+func (t *shardTransaction) forgetUnconfirmedCopy(fileID []byte) {
+	if key := makeIDKey(prefixUnrecorded, fileID); t.read(key, &wire.Empty{}) {
+		t.remove(key)
+	}
+}
+
 // pinIfInherited gives a hash reference to a file from before a rollback. Uploading known content or copying a name
 // leaves no trace on the peers, so any such file may have references that the shard has lost.
 func (t *shardTransaction) pinIfInherited(file *catalogpb.FileRecord) (isPinned bool) {
@@ -151,6 +170,9 @@ func (t *shardTransaction) reacknowledgeFile(file *catalogpb.FileRecord) {
 // recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
 // says nothing about the references of a lost history.
 func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
+	if len(command.Reference) == 0 {
+		t.forgetUnconfirmedCopy(command.FileId)
+	}
 	if t.meta.History == nil {
 		file.DeletedEpoch = t.meta.Epoch
 	} else if t.meta.History.MayLackFiles && len(command.Reference) == 0 {

@@ -150,6 +150,42 @@ func TestRecoverMergesDuplicates(t *testing.T) {
 	}
 }
 
+func TestRecoverMergesGenerationsOfOneVolume(t *testing.T) {
+	cluster := startRollbackCluster(t)
+	cluster.uploadToAll(makeContent(1000))
+	file := cluster.uploadToAll(makeContent(1000))
+	restore := cluster.takeBackup()
+	cluster.deleteFromDisks(file, 0)
+	cluster.uploadToAll(file.content)
+	laterHolders := cluster.listDiskCopies(file)
+	restore()
+	// The holders of the later generation refuse the restored one, so this upload writes it to other peers.
+	cluster.waitForHolders(file, "online", 0)
+	cluster.upload(file.content)
+	if report := cluster.requireRecovery(cliutil.ExitSuccess, 0, 0); report.MergedFiles != 1 {
+		t.Errorf("recover reported %+v; expected 1 merged file", report)
+	}
+	cluster.waitForDiskCopies(file, len(laterHolders))
+	cluster.require(cluster.checkRead(file))
+	cluster.deleteFromDisks(file, 0)
+	cluster.requireAbsent(file)
+}
+
+func TestForgottenFileIsReadableFromItsOnlyUnexpiredHolder(t *testing.T) {
+	cluster := startCluster(t, func(options *localcluster.Options) {
+		options.Settings.ShardCount, options.Settings.Target, options.Settings.DepartureTimeoutMs = 1, 4, 2000
+	})
+	restore := cluster.takeBackup()
+	file := cluster.uploadToAll(makeContent(1000))
+	restore(cluster.listDiskCopies(file)[1:]...)
+	cluster.requireRecovery(cliutil.ExitDegraded, 0, 0)
+	cluster.waitForStatusCode(http.StatusNotFound, absentHashPath)
+	cluster.require(cluster.checkRead(file))
+	cluster.upload(file.content)
+	cluster.require(cluster.client.Delete(t.Context(), file.hash))
+	cluster.requireAbsent(file)
+}
+
 func TestAbsenceIsUnconfirmedUntilRecovery(t *testing.T) {
 	cluster := startRollbackCluster(t)
 	restore := cluster.takeBackup()

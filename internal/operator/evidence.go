@@ -66,8 +66,8 @@ type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
 	candidates []claim
 	removed    []claim
-	// unconfirmedCount counts the files that too few peers list.
-	unconfirmedCount int64
+	// unconfirmed are the files that too few peers list.
+	unconfirmed []claim
 }
 
 // classifyClaims covers the claims about unknown generations, and the tombstones of inherited ones.
@@ -93,7 +93,7 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 		case witnessCount >= minCopies:
 			result.candidates = append(result.candidates, c)
 		default:
-			result.unconfirmedCount++
+			result.unconfirmed = append(result.unconfirmed, c)
 		}
 	}
 	return result

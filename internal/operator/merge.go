@@ -2,9 +2,32 @@ package operator
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
+
+// A duplicate cannot be merged while a client uploads its content.
+const (
+	maxMergeAttempts = 3
+	mergeRetryDelay  = time.Second
+)
+
+// mergeDuplicates merges the duplicates that the reports of volumeIDs count. It modifies volumeIDs.
+func (r *recovery) mergeDuplicates(ctx context.Context, volumeIDs []uint64) error {
+	for attempt := range maxMergeAttempts {
+		volumeIDs = slices.DeleteFunc(volumeIDs, func(id uint64) bool { return r.reports[id].DuplicateFiles == 0 })
+		if len(volumeIDs) == 0 || attempt > 0 && !syncutil.Sleep(ctx, mergeRetryDelay) {
+			break
+		}
+		if err := r.recoverVolumes(ctx, volumeIDs, true); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
 
 // planMerges returns, by generation, the merges of those duplicates that can be merged now.
 func (r *recovery) planMerges(ctx context.Context, volumeID uint64, duplicates []claim, listed *evidence) map[uint64]*wire.Merge {
@@ -26,8 +49,13 @@ func (r *recovery) planMerge(ctx context.Context, volumeID uint64, found claim, 
 		// The content is being uploaded. A later run finds the outcome.
 		return nil
 	}
-	recordedCount, foundCount := r.countIntactCopies(ctx, recorded.VolumeId, recorded.File, recorded.PeerIds), 0
-	if recordedCount < wire.AcknowledgementGroups {
+	// Within one volume only the later generation can stay, because a removal also covers the file's lower generations.
+	isSameVolume, isFoundLater := recorded.VolumeId == volumeID, found.generation > recorded.File.GetGeneration()
+	var recordedCount, foundCount int
+	if !isSameVolume || !isFoundLater {
+		recordedCount = r.countIntactCopies(ctx, recorded.VolumeId, recorded.File, recorded.PeerIds)
+	}
+	if (!isSameVolume || isFoundLater) && recordedCount < wire.AcknowledgementGroups {
 		foundCount = r.countIntactCopies(ctx, volumeID, found.makeEntry(), witnessIDs)
 	}
 	if max(recordedCount, foundCount) < wire.MinWitnesses {

@@ -147,7 +147,7 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 		return nil, err
 	}
 	// Content that moved to another volume is a duplicate until the tombstones of its first volume are recorded.
-	if err := r.recoverVolumes(ctx, slices.DeleteFunc(volumeIDs, func(id uint64) bool { return r.reports[id].DuplicateFiles == 0 }), true); err != nil {
+	if err := r.mergeDuplicates(ctx, volumeIDs); err != nil {
 		return nil, err
 	}
 	total := &RecoveryReport{
@@ -280,8 +280,9 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	}
 	listed := r.collectEvidence(ctx, volumeID)
 	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.MinCopies)
-	candidates := slices.DeleteFunc(result.candidates, func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard })
-	report.UnconfirmedFiles, report.WrongShardFiles = result.unconfirmedCount, int64(len(result.candidates)-len(candidates))
+	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
+	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
+	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
 	verified := r.verifyClaims(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
@@ -310,6 +311,11 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 			return report, err
 		}
 		report.DuplicateFiles += int64(len(duplicates))
+	}
+	for batch := range slices.Chunk(r.verifyClaims(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard)), maxCommandFiles) {
+		if _, err := commit(nil, &wire.RecoverVolumeRequest{UnconfirmedFiles: makeEntries(batch)}); err != nil {
+			return report, err
+		}
 	}
 	return report, ctx.Err()
 }

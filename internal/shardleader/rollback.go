@@ -163,10 +163,14 @@ func (h *historyMonitor) waitForGatewayReports() {
 // ConfirmFileAbsence fails with CodeUnavailable if the shard may have lost the record of a file that it lacks.
 func (l *Leader) ConfirmFileAbsence(fileID []byte) error {
 	l.history.waitForGatewayReports()
-	if !l.Shard.GetMeta().History.GetMayLackFiles() {
-		return nil
-	}
+	mayLackFiles := l.Shard.GetMeta().History.GetMayLackFiles()
 	return l.Group.View(func(reader pebble.Reader) error {
+		if !mayLackFiles {
+			if hasCopy, err := catalog.HasUnconfirmedCopy(reader, fileID); !hasCopy {
+				return err
+			}
+			return link.Errorf(link.CodeUnavailable, "holdfast recover found the file on too few peers; run it again, or with --min-copies 1")
+		}
 		if isDeleted, err := catalog.IsDeletedSinceRollback(reader, fileID); isDeleted || err != nil {
 			return err
 		}

@@ -578,9 +578,11 @@ type RecoverVolumeRequest struct {
 	RemovedFiles []*FileEntry  `protobuf:"bytes,4,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
 	Copies       []*PeerCopies `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
 	// By generation, for those of files whose content is committed under another. It needs catalog version 2.
-	Merges        map[uint64]*Merge `protobuf:"bytes,6,rep,name=merges,proto3" json:"merges,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Merges map[uint64]*Merge `protobuf:"bytes,6,rep,name=merges,proto3" json:"merges,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Verified files that too few peers list. They stay unrecorded, but are not called absent. It needs catalog version 2.
+	UnconfirmedFiles []*FileEntry `protobuf:"bytes,7,rep,name=unconfirmed_files,json=unconfirmedFiles,proto3" json:"unconfirmed_files,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -651,6 +653,13 @@ func (x *RecoverVolumeRequest) GetCopies() []*PeerCopies {
 func (x *RecoverVolumeRequest) GetMerges() map[uint64]*Merge {
 	if x != nil {
 		return x.Merges
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetUnconfirmedFiles() []*FileEntry {
+	if x != nil {
+		return x.UnconfirmedFiles
 	}
 	return nil
 }
@@ -1483,14 +1492,15 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\x85\x03\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xcc\x03\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x03 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12=\n" +
 	"\rremoved_files\x18\x04 \x03(\v2\x18.holdfast.wire.FileEntryR\fremovedFiles\x121\n" +
 	"\x06copies\x18\x05 \x03(\v2\x19.holdfast.wire.PeerCopiesR\x06copies\x12G\n" +
-	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x1aO\n" +
+	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x12E\n" +
+	"\x11unconfirmed_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\x10unconfirmedFiles\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\"\x8d\x01\n" +
@@ -1610,20 +1620,21 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	27, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
 	12, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
 	24, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	25, // 7: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	16, // 8: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	27, // 9: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	28, // 10: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	19, // 11: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	21, // 12: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	29, // 13: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	30, // 14: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	11, // 15: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	27, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	25, // 8: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	16, // 9: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	27, // 10: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	28, // 11: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	19, // 12: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	21, // 13: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	29, // 14: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	30, // 15: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	11, // 16: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
