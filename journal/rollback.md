@@ -23,4 +23,7 @@ Costs:
 - Until evidence arrives, a forgotten file answers 404. If only names were lost and every gateway restarted, none arrives.
 - The numbers rely on clocks that do not go back.
 
-Missed at first: gateways ignore lower directory versions, so a revocation after a rollback of the root group had no effect. They now apply such revocations (`c890be9`).
+Missed at first:
+
+- Gateways ignore lower directory versions, so a revocation after a rollback of the root group had no effect. They now apply such revocations (`c890be9`).
+- Within one volume, `recover` chose the earlier generation, whose merge the catalog must refuse. A verified file on too few peers answered 404 once the recovery ended (both `c2a0b37`).
