@@ -171,6 +171,23 @@ func TestRecoverMergesGenerationsOfOneVolume(t *testing.T) {
 	cluster.requireAbsent(file)
 }
 
+func TestUploadReplacesHoldersWithForgottenTombstones(t *testing.T) {
+	for _, spare := range []uint32{0, 4} {
+		t.Run(fmt.Sprint("spare ", spare), func(t *testing.T) {
+			cluster := startCluster(t, func(options *localcluster.Options) {
+				options.Peers, options.Settings.Target, options.Settings.Spare = localcluster.GeneratePeers(18), 12, spare
+			})
+			file := cluster.uploadToAll(makeContent(1000))
+			restore := cluster.takeBackup()
+			cluster.deleteFromDisks(file, 0)
+			restore()
+			cluster.upload(file.content)
+			cluster.requireRecovery(cliutil.ExitSuccess, 0, 0)
+			cluster.require(cluster.checkRead(file))
+		})
+	}
+}
+
 func TestForgottenFileIsReadableFromItsOnlyUnexpiredHolder(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Settings.ShardCount, options.Settings.Target, options.Settings.DepartureTimeoutMs = 1, 4, 2000

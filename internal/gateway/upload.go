@@ -251,6 +251,17 @@ func (s *uploadSession) finishTarget(target *uploadTarget, err error) {
 // targetStatus partitions the started targets at one instant.
 type targetStatus struct{ synced, healthy, stalled, failed []*uploadTarget }
 
+// countFenced counts the targets that refuse this generation permanently, as all holders do after a rollback undoes a
+// delete. The next request would be offered the same targets, so replacing them does not count toward maxTargetRounds.
+func (s targetStatus) countFenced() (count int) {
+	for _, target := range s.failed {
+		if link.GetCode(target.err) == link.CodeFenced {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *uploadSession) classifyTargets() (status targetStatus) {
 	now := time.Now()
 	for _, target := range s.targets {
@@ -283,7 +294,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			return nil, errGenerationChanged
 		}
 		if expected := s.startNeededTargets(slices.Concat(status.synced, status.healthy)); s.rule.countDeficit(expected) > 0 {
-			if s.sealer != nil && roundCount < maxTargetRounds && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
+			if s.sealer != nil && roundCount < maxTargetRounds+status.countFenced() && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
 				roundCount++
 				if refusal = s.requestTargets(ctx); link.GetCode(refusal) == link.CodeAborted {
 					return nil, refusal
