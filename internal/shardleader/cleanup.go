@@ -146,7 +146,7 @@ func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volume
 			files = files.Union(holder.SelectReserved(state.work.belowFloor).Subtract(m.listFilesWithFreeSlot(state.volume)))
 		}
 	}
-	if !files.IsEmpty() {
+	if !files.IsEmpty() && !state.work.transfer.isRunning() {
 		job := &trimJob{Leader: m.Leader, volumeID: state.volume.ID, files: files, slotCount: m.Settings.GetCopyLimit() - 1, isForRepair: true}
 		m.startTask(ctx, taskTrim, &state.work.cleanup, job.run, nil)
 	}

@@ -182,6 +182,8 @@ func (r *faultRun) checkConvergence() {
 			r.connectPeer(peer.id)
 		}
 	}
+	// Policy time is compressed, but inventoryInterval is not. This is the one periodic inventory of these days.
+	r.editPeers(func(peer *mockPeer) { peer.inventoryVersion++ }, r.ListOnlinePeers()...)
 	time.Sleep(departureTimeout + 2*policyDay)
 	for _, file := range r.oracle.contents {
 		r.logSlots(file)

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,7 +13,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -82,15 +82,16 @@ func (r *faultRun) observeCommand(command *catalogpb.ShardCommand, result catalo
 			key := generationKey{result.File.VolumeId, result.File.Generation}
 			r.oracle.observeGeneration(r.oracle.findContent(begin.FileId), key)
 			r.registerFile(key.volumeID, &wire.FileEntry{FileId: begin.FileId, Generation: key.generation, SealedSize: begin.SealedSize})
-			for _, holder := range r.group.shard.GetVolume(key.volumeID).Holders {
-				if holder.CanStore(key.generation) {
+		}
+		volume := r.group.shard.GetVolume(cmp.Or(result.File.GetVolumeId(), command.GetAddHolder().GetVolumeId(), command.GetChangeHolder().GetVolumeId()))
+		if volume == nil {
+			return
+		}
+		for _, holder := range volume.Holders {
+			for generation := range volume.ListFiles().All() {
+				if key := (generationKey{volume.ID, generation}); holder.CanStore(generation) && r.oracle.owners[key] != nil {
 					r.oracle.observeSlot(holder.PeerID, key, holder.Placement)
 				}
-			}
-		}
-		if added := command.GetAddHolder(); added != nil && result.Err == nil && !added.Staged {
-			for generation := range seqset.Set(added.Generations).All() {
-				r.oracle.observeSlot(added.PeerId, generationKey{added.VolumeId, generation}, result.Placement)
 			}
 		}
 	})

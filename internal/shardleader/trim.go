@@ -68,7 +68,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		holder := &volume.Holders[index]
 		switch slots := volume.ListSlots(holder).Intersect(excess); {
 		case slots.IsEmpty():
-		case holder.State == catalog.HolderStaged:
+		case holder.State == catalog.HolderStaged && !j.isForRepair:
 			return j.fenceTransfer(ctx, volume, holder)
 		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
 			return j.finishRemoval(ctx, volume, holder)

@@ -120,9 +120,9 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 			if err = l.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
 				continue
 			}
-			// A repair may have reserved the last slot for a holder that the upload can use.
-			if plan = l.planIntent(file, failedPeerIDs); plan.getSpread().covers(groupSpread) {
-				return plan, nil
+			// A concurrent repair may have added a group.
+			if l.planIntent(file, failedPeerIDs).getSpread().groups > groupCount {
+				continue
 			}
 			reason += ": " + err.Error()
 		}
@@ -135,8 +135,13 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 func (l *Leader) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
 	volume, job, orderCount := l.getVolume(file.VolumeId), &trimJob{Leader: l, volumeID: file.VolumeId}, 0
 	for _, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classReachable) && (holder.Dropping || holder.Unremoved.Contains(file.Generation)) &&
-			ignoreConflict(job.finishRemoval(ctx, volume, &holder)) == nil {
+		finishOrder := job.finishRemoval
+		if holder.State == catalog.HolderStaged {
+			finishOrder = l.fenceTransfer
+		} else if !holder.Dropping && !holder.Unremoved.Contains(file.Generation) {
+			continue
+		}
+		if l.getClass(&holder).includes(classReachable) && ignoreConflict(finishOrder(ctx, volume, &holder)) == nil {
 			orderCount++
 		}
 	}
