@@ -70,7 +70,7 @@ func (m *maintenance) markVolumesDirty(peer *peerState) {
 			volume.work.cleanup.retryTime = time.Time{}
 			volume.work.trim.resetBackoff()
 			for _, slot := range volume.work.orders {
-				slot.retryTime = time.Time{}
+				slot.resetBackoff()
 			}
 		}
 	}

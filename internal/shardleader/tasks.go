@@ -87,7 +87,10 @@ func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSl
 			m.taskCounts[kind]--
 			if hasFailed && !slot.isReset {
 				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
-				slot.failureCount++
+				// A lost quorum says nothing about the task.
+				if link.GetCode(err) != link.CodeNotLeader {
+					slot.failureCount++
+				}
 			} else {
 				slot.failureCount = 0
 			}
