@@ -33,7 +33,7 @@ const (
 	prefixManifest  = 'g' // volume ID, generation -> wire.FileEntry; kept until PurgeRecords
 	prefixReference = 'r' // file ID, reference -> empty
 	prefixDelete    = 'd' // delete count -> wire.LocatedFile; the latest deleteLogLength
-	prefixPurged    = 'P' // -> seqset.Set of the IDs of purged volumes
+	prefixPurged    = 'u' // -> seqset.Set of the IDs of purged volumes
 	prefixDirectory = 'c' // -> wire.Directory
 	prefixPeer      = 'p' // peer ID -> wire.PeerSpec
 	prefixHistory   = 'h' // policy time in ms, observation count -> wire.Observation

@@ -48,6 +48,8 @@ type Client struct {
 	confirmedDirectory atomic.Pointer[wire.Directory]
 	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
 	epochChanges chan struct{}
+	// revocationHints has an element when a replica reported a revocation under an old version.
+	revocationHints chan struct{}
 
 	// watchMutex guards watchers and serializes the adoption of directories.
 	watchMutex sync.Mutex
@@ -66,9 +68,9 @@ func New(options Options) *Client {
 	c := &Client{
 		options:      options,
 		hasDirectory: make(chan struct{}),
-		epochChanges: make(chan struct{}, 1),
-		watchers:     make(map[string]*watcher),
-		members:      make(map[string]*member),
+		epochChanges: make(chan struct{}, 1), revocationHints: make(chan struct{}, 1),
+		watchers: make(map[string]*watcher),
+		members:  make(map[string]*member),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.watchMutex.Lock()

@@ -29,6 +29,8 @@ func (c *Client) keepConfirmed() {
 			select {
 			case <-c.ctx.Done():
 			case <-c.epochChanges:
+			case <-c.revocationHints:
+				c.applyQuorumRevocations()
 			}
 		} else if !c.confirmByQuorum() && !c.confirmByServers() {
 			syncutil.Sleep(c.ctx, confirmRetryInterval)

@@ -84,6 +84,9 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	}
 	previous := w.directory
 	w.directory, w.err = directory, err
+	if directory != nil && directory.Version <= c.GetDirectory().GetVersion() && !proto.Equal(mergeRevokedIDs(c.GetDirectory(), directory), c.GetDirectory()) {
+		syncutil.Notify(c.revocationHints)
+	}
 	if next := applyRevocations(selectDirectory(c.GetDirectory(), c.watchers), previous, directory); next != c.GetDirectory() {
 		c.adoptDirectory(next)
 	}
@@ -155,7 +158,7 @@ func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wir
 	return current
 }
 
-// applyRevocations returns current with the revocations that one coordinator applied between previous and next, either
+// applyRevocations returns current without the credentials that one coordinator revoked between previous and next, either
 // of which may be nil. After old disks took the root group back in time, its changes have versions that selectDirectory
 // ignores. A revocation is final, so one from a replica that merely lags changes nothing, and the result is current.
 func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
@@ -163,8 +166,6 @@ func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
 		return current
 	}
 	merged := proto.CloneOf(current)
-	merged.RevokedPeerIds = appendMissingIDs(merged.RevokedPeerIds, next.RevokedPeerIds)
-	merged.RevokedInvitationIds = appendMissingIDs(merged.RevokedInvitationIds, next.RevokedInvitationIds)
 	if previous.GetEpoch() == next.Epoch && previous.Version < next.Version {
 		merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *wire.Credential) bool {
 			isSame := func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }
@@ -174,6 +175,32 @@ func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
 	if proto.Equal(merged, current) {
 		return current
 	}
+	return merged
+}
+
+// applyQuorumRevocations adds the root group's revoked peers and invitations to a directory of a lost history. They can
+// be readmitted, so a replica that may merely lag is not believed.
+func (c *Client) applyQuorumRevocations() {
+	ctx, cancel := context.WithTimeout(c.ctx, quorumTimeout)
+	defer cancel()
+	version := c.GetDirectory().GetVersion()
+	current, err := UpdateDirectory(ctx, c.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	if err != nil {
+		syncutil.Sleep(c.ctx, confirmRetryInterval)
+		syncutil.Notify(c.revocationHints)
+		return
+	}
+	c.watchMutex.Lock()
+	defer c.watchMutex.Unlock()
+	if own := c.GetDirectory(); c.ctx.Err() == nil && own.Epoch == current.Epoch && own.Version == version && current.Version <= version {
+		c.adoptDirectory(mergeRevokedIDs(own, current))
+	}
+}
+
+func mergeRevokedIDs(current, other *wire.Directory) *wire.Directory {
+	merged := proto.CloneOf(current)
+	merged.RevokedPeerIds = appendMissingIDs(merged.RevokedPeerIds, other.RevokedPeerIds)
+	merged.RevokedInvitationIds = appendMissingIDs(merged.RevokedInvitationIds, other.RevokedInvitationIds)
 	return merged
 }
 

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -95,4 +96,23 @@ func TestClusterWithFilesRefusesReplayClockAndHistory(t *testing.T) {
 	if c.require(err); directory.Clock != nil {
 		t.Errorf("the clock is %v; expected none", directory.Clock)
 	}
+}
+
+func TestLaggingCoordinatorDoesNotUndoReadmission(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.Peers = 3, localcluster.GeneratePeers(4)
+	})
+	peer := c.listNodes(localcluster.RolePeer)[0]
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", peer, "--confirm")
+	c.waitForPeersOnline(3)
+	c.forNodes(c.KillNode, peer, "coordinator-2")
+	c.runOperatorCommand(cliutil.ExitSuccess, nil, "readmit", "peer", peer)
+	// The restarted coordinator answers before it can catch up.
+	c.forNodes(c.PauseNode, "coordinator-0", "coordinator-1")
+	c.forNodes(c.StartNode, "coordinator-2")
+	time.Sleep(3 * time.Second)
+	c.forNodes(c.ResumeNode, "coordinator-0", "coordinator-1")
+	c.waitForPeersOnline(3)
+	c.forNodes(c.StartNode, peer)
+	c.waitForPeersOnline(4)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -115,6 +116,11 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		writer.isStaged, writer.isBackground = request.Staged, true
 	}
 	fetcher := g.newFetcher(&location{id: id, size: size})
+	if request.SamplesChunk && writer == nil {
+		index := rand.Int64N(crypt.CountChunks(size))
+		_, err := j.readChunks(ctx, fetcher, file, chunkRange{index, index + 1})
+		return err
+	}
 	var digest hash.Hash
 	transferPart := func(ctx context.Context, index int64) error {
 		chunks := getSegmentChunks(index, size)

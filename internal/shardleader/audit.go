@@ -7,13 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// auditBytes is the mean number of bytes, at most, that one random audit reads.
-	auditBytes = 1 << 20
+	// auditBytesPerDay is what the random audits of all shards read from one peer in a day of policy time.
+	auditBytesPerDay = 32 << 20
+	// minAuditBytes covers the messages of an audit.
+	minAuditBytes = 256
 	// maxQueuedAudits bounds the suspects that wait. Random audits find the rest later.
 	maxQueuedAudits = 4096
 	// A failed audit adds one to a peer's score, up to distrustScore. A passed one halves it, as does each
@@ -55,7 +59,7 @@ func (m *maintenance) suspectHolder(key holderKey, kind wire.CopyReport_Kind) {
 	}
 }
 
-// startAudits reads back one copy of each peer that recently failed, the copies of suspects, and one random copy.
+// startAudits reads back one copy of each peer that recently failed, the copies of suspects, and random copies.
 // The gateway reports each copy that fails.
 func (m *maintenance) startAudits(ctx context.Context) {
 	for peer, record := range m.auditRecords {
@@ -64,26 +68,49 @@ func (m *maintenance) startAudits(ctx context.Context) {
 	for key := range m.auditQueue {
 		if state := m.volumes[key.volumeID]; state != nil {
 			holder := state.volume.FindPeer(key.peerID)
-			if holder != nil && !m.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder)) {
+			if holder != nil && !m.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder), false) {
 				return
 			}
 		}
 		delete(m.auditQueue, key)
 	}
-	m.startRandomAudit(ctx)
+	for range taskLimits[taskAudit] {
+		m.startRandomAudit(ctx)
+	}
 }
 
 // startRandomAudit chooses a peer before a copy, so that a peer with few copies is audited as often as any other.
+// Half of the audits prefer a copy whose loss would require a repair.
 func (m *maintenance) startRandomAudit(ctx context.Context) {
-	peers := slices.DeleteFunc(slices.Clone(m.peerList), func(peer *peerState) bool { return !peer.IsOnline() || len(peer.volumes) == 0 })
+	now := time.Now()
+	peers := slices.DeleteFunc(slices.Clone(m.peerList), func(peer *peerState) bool {
+		return !peer.IsOnline() || len(peer.volumes) == 0 || now.Before(peer.nextAudit)
+	})
 	if len(peers) == 0 {
 		return
 	}
 	peer := peers[m.random.IntN(len(peers))]
-	volume := peer.volumes[m.random.IntN(len(peer.volumes))].volume
-	if !volume.Live.IsEmpty() && m.random.Int64N(volume.LiveBytes/volume.Live.Count()+1) <= auditBytes {
-		m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, peer.ID}, m.sampleFiles(volume.ListCopies(volume.FindPeer(peer.ID)), 1))
+	volume, files := m.selectAuditedCopies(peer)
+	if files.IsEmpty() || !m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, peer.ID}, m.sampleFiles(files, 1), true) {
+		return
 	}
+	auditBytes := min(max(volume.LiveBytes/volume.Live.Count(), minAuditBytes), crypt.SealedChunkSize)
+	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(m.Settings.ShardCount))
+	peer.nextAudit = now.Add(m.Roster.ConvertToRealTime(interval, interval))
+}
+
+// selectAuditedCopies returns some of a peer's copies in one volume.
+func (m *maintenance) selectAuditedCopies(peer *peerState) (*catalog.Volume, seqset.Set) {
+	first, searchCount := m.random.IntN(len(peer.volumes)), m.random.IntN(2)*len(peer.volumes)
+	for step := range searchCount {
+		state := peer.volumes[(first+step)%len(peer.volumes)]
+		copies := state.volume.ListCopies(state.volume.FindPeer(peer.ID))
+		if needed := copies.Intersect(state.reachable.listBelow(int(m.Settings.Floor) + 1)); !needed.IsEmpty() {
+			return state.volume, needed
+		}
+	}
+	volume := peer.volumes[first].volume
+	return volume, volume.ListCopies(volume.FindPeer(peer.ID))
 }
 
 func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {
@@ -96,7 +123,7 @@ func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, r
 		for _, index := range m.random.Perm(len(peer.volumes)) {
 			volume := peer.volumes[index].volume
 			if copies := volume.ListCopies(volume.FindPeer(peer.ID)); !copies.IsEmpty() {
-				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, m.sampleFiles(copies, 1))
+				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, m.sampleFiles(copies, 1), true)
 				return
 			}
 		}
@@ -104,12 +131,12 @@ func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, r
 }
 
 // startAudit reports false if too many audits are running.
-func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskSlot, key holderKey, files seqset.Set) bool {
+func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskSlot, key holderKey, files seqset.Set, samplesChunk bool) bool {
 	peer := m.peers[key.peerID]
 	if files.IsEmpty() || !peer.IsOnline() {
 		return true
 	}
-	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}}
+	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}, samplesChunk: samplesChunk}
 	return m.startTask(ctx, kind, slot, func(ctx context.Context) error {
 		if err := m.probeRead(ctx, key, files); err != nil {
 			return err

@@ -36,6 +36,8 @@ type copyJob struct {
 	files         seqset.Set
 	sourcePeerIDs []uint64
 	destination   catalog.Holder
+	// samplesChunk verifies one random chunk of each file.
+	samplesChunk bool
 
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
@@ -123,7 +125,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	defer cancel()
 	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
-		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged,
+		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 	})
 	if err != nil {
 		job.transferredBytes += batchBytes

@@ -32,6 +32,8 @@ type peerState struct {
 	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
 	isInventoried bool
 	nextInventory time.Time
+	// nextAudit is when the peer's last random audit is paid for.
+	nextAudit time.Time
 }
 
 // getPeer returns a peer's state, and adds the peer to the roster if necessary.

@@ -183,8 +183,9 @@ func (r *faultRun) checkConvergence() {
 		}
 	}
 	// Policy time is compressed, but inventoryInterval is not. This is the one periodic inventory of these days.
+	time.Sleep(policyDay)
 	r.editPeers(func(peer *mockPeer) { peer.inventoryVersion++ }, r.ListOnlinePeers()...)
-	time.Sleep(departureTimeout + 2*policyDay)
+	time.Sleep(departureTimeout + policyDay)
 	for _, file := range r.oracle.contents {
 		r.logSlots(file)
 	}

@@ -22,6 +22,7 @@ func (l *Leader) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) 
 	if len(request.Writes) > wire.MaxBatchItems {
 		return nil, link.Errorf(link.CodeInvalid, "batch has %d writes; the limit is %d", len(request.Writes), wire.MaxBatchItems)
 	}
+	l.waitForTerm() // Holders that are chosen before this wait may have departed by its end.
 	results, writes := make([]*wire.ShardWriteResult, len(request.Writes)), make([]preparedWrite, len(request.Writes))
 	batch := &catalogpb.CommandBatch{}
 	for index, write := range request.Writes {
