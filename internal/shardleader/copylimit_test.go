@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // returnLatency bounds the time from a peer's return until the end of the writes that were decided before it.
@@ -332,4 +333,29 @@ func runRandomRejoins(s *simulation, random *rand.Rand) {
 	time.Sleep(4 * policyDay)
 	s.requireReadable(3, files...)
 	s.requireAccurateCatalog(files...)
+}
+
+func TestDeletedContentCountsItsReturningCopy(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		returning := s.listDiskCopies(file)[0]
+		s.setOnline(false, returning)
+		time.Sleep(4 * policyDay)
+		s.require(s.deleteFile(file))
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders, peer.refusesWrites = true, true }, returning)
+		s.setOnline(true, returning)
+		// A new leader has no open volume, so it would choose another one.
+		s.stopLeader()
+		s.startLeader()
+		time.Sleep(policyHour)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: []uint64{returning}}
+		if answer, err := s.leader.Load().BeginUpload(s.t.Context(), request); link.GetCode(err) != link.CodeUnavailable {
+			s.t.Fatalf("BeginUpload returned %v and %v; expected a refusal, because peer %d still has a copy", answer, err, returning)
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders, peer.refusesWrites = false, false }, returning)
+		time.Sleep(policyDay)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+	})
 }
