@@ -173,6 +173,10 @@ func getS3Status(err error) int {
 	if err == nil {
 		return http.StatusOK
 	}
+	// A slow completion starts with 200 and has its error in the body. The SDK reports any such error as 500.
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && (refusal.ErrorCode() == "ServiceUnavailable" || refusal.ErrorCode() == "SlowDown") {
+		return http.StatusServiceUnavailable
+	}
 	if failure, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && !isSuccess(failure.HTTPStatusCode()) {
 		return failure.HTTPStatusCode()
 	}
