@@ -187,6 +187,9 @@ func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
 
 func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) Result {
 	file := t.readFile(command.FileId)
+	if t.mayBeReplacedByRecovery(command, file) {
+		return reject(link.CodeAborted, "recovery may have replaced generation %d of the file", command.Expected.Generation)
+	}
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
 		return Result{}
 	}

@@ -52,6 +52,23 @@ func TestRestoreLeavesPendingUploadsToRecovery(t *testing.T) {
 	}
 }
 
+func TestDeleteRestartsAfterRecoveryRemovedItsGeneration(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.restore(testRestoreTime)
+	shard.recoverFile(lostVolumeID, 1, 1, 1, 2, 3)
+	shard.execute(&wire.RecoverVolumeRequest{VolumeId: lostVolumeID, RemovedFiles: []*wire.FileEntry{{FileId: makeFileID(1), Generation: 1}}})
+	command := &catalogpb.RemoveReference{FileId: makeFileID(1), Expected: &wire.FileVersion{VolumeId: lostVolumeID, Generation: 1}}
+	if shard.execute(command).Err == nil {
+		t.Fatal("the delete succeeded; expected an error, because another volume may have the content")
+	}
+	shard.recoverFile(otherVolumeID, 1, 1, 4, 5, 6)
+	command.Expected.VolumeId = otherVolumeID
+	for range 2 {
+		requireSuccess(t, shard.execute(command).Err)
+	}
+}
+
 func TestRestoresOfOneBackupUseDistinctNumbers(t *testing.T) {
 	var previous *Volume
 	for _, restoreTime := range []time.Time{testRestoreTime, testRestoreTime.Add(time.Minute)} {

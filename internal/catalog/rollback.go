@@ -180,6 +180,16 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 	}
 }
 
+// mayBeReplacedByRecovery reports whether the generation that a delete by hash expects is gone although no client need
+// have deleted it. Such a delete must start again, because the content may remain under another generation.
+func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) bool {
+	expected, isCommitted := command.Expected, file.State == catalogpb.FileRecord_STATE_COMMITTED
+	if expected.GetGeneration() == 0 || isCommitted && expected.VolumeId == file.VolumeId && expected.Generation == file.Generation {
+		return false
+	}
+	return isCommitted && file.IsReacknowledged || t.meta.History.GetMayLackFiles() && !t.isDeletedByClient(command.FileId, file)
+}
+
 // isDeletedByClient reports whether recordClientDelete has recorded a file.
 func (t *shardTransaction) isDeletedByClient(fileID []byte, file *catalogpb.FileRecord) bool {
 	if t.meta.History == nil {
