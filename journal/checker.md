@@ -448,3 +448,67 @@ with `aws` 2.36, `rclone` 1.73, Chromium 156 and `ffmpeg`, and none was skipped.
 The first two rows are limits of the product that do not end by themselves. All those cases had `spare` 1 and a departure timeout of 6 s.
 The report has no count for five exemptions: a rejoin during other peers' faults, restored copies, a partition's other side, dead generations and names of
 destroyed files. The 21 histories also pass with each of them disabled in turn.
+
+## Campaigns with rollbacks
+
+These were the first runs with restores, old disks on a quorum and membership changes, and without the exemptions for lasting excess and refused uploads.
+They used real processes on loopback and disks in memory, on a 32-vCPU virtual machine that other work kept at a load average of 80 to 260.
+Rates were therefore low: 150 to 300 reads and 50 to 60 writes a second. About a third of the requests were cache hits.
+
+```sh
+holdfast-lab check --seed 50200 --seeds 20 --parallel 10 --duration 60s --read-rate 150 --write-rate 50 --convergence-timeout 25s \
+    --faults restore,old-disk:quorum,old-disk:all-coordinators,old-disk:lagging-minority,membership,kill:rejoin,kill:late-rejoin,kill:sole-rejoin
+```
+
+| Product | Seeds | Faults | Requests | Failed seeds | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `6ee1266` | 50000 to 50007 | All, without loop disks | 264,190 | 1 | 1 |
+| `6ee1266` | 50100 to 50111 | Rollbacks, membership | 224,514 | 6 | 440 |
+| With findings 1 to 3 fixed | 50100 to 50111 | The same | 239,243 | 1 | 2 (finding 4) |
+| The same | 50200 to 50211 | Rollbacks, membership, rejoins | 376,332 | 2 | 3 (finding 4) |
+| `3213872` | 50000 to 50019 | All, with loop disks | 517,067 | 1 | 1 (finding 5) |
+| `3213872`, with finding 5 fixed | 50200 to 50219 | Rollbacks, membership, rejoins | 524,401 | 2 | 2 (findings 6 and 7) |
+| With finding 6 fixed | 50300 to 50307 | Rollbacks | 120,897 | 0 | 0 |
+
+None had clock skew, and `make check` with its 10 million requests was not run.
+
+| | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 1 | Six copies at a limit of 3, indefinitely. In seed 50110 the file came back after a 204, and the shard answered 503 for every absent hash. | The lost history had deleted a file and uploaded it again into the same volume. An upload after the rollback gave the earlier generation new copies. `recover` preferred those, and the catalog refused, because removing the later generation covers the earlier one. After the delete, the unrecorded copies looked like a new rollback. | Within a volume, `recover` keeps the later generation. It also repeats a merge that met a running upload. |
+| 2 | 404 with a reachable holder (seed 50108) | The other holders had expired, one witness is too few to record a file, and the recovery ended. | The catalog remembers verified files with too few witnesses and answers 503 for them, so the gateway asks the peers. |
+| 3 | 404 while all holders were expired (seed 50100) | The rule contradicted the design, which ends a recovery once every unexpired peer is inventoried. | An exemption, which the report counts. Two scripted histories show that it covers neither a reachable holder nor a file in the backup. |
+| 4 | An upload was refused indefinitely. | A second rollback undid a delete, and `recover` ignores tombstones of a file that was acknowledged again after the first. Every holder refused the generation, and every request spent its four rounds on the same holders. | Such refusals do not count as rounds. |
+| 5 | Status 500 from CompleteMultipartUpload | An error in the recorder. A slow completion starts with 200, as in S3, and the SDK reports the `ServiceUnavailable` in its body as 500. | The recorder uses the error code. |
+| 6 | A file was readable after a 204 (seed 50202). | Inferred from the timeline: between the delete's lookup and its commit, `recover` removed the restored generation, and later recorded one in another volume. The delete took the file for deleted. | The catalog aborts such a delete, and the gateway starts it again. |
+| 7 | Four copies at a limit of 3 (seed 50207) | The coordinators' loss interrupted an upload, which left one copy. `recover` reports it as unconfirmed, and may neither record nor remove it. A later upload does not count it. | **Open, and not exempt.** `recover --min-copies 1` should merge it. A fix must give a verified, unconfirmed copy a slot. |
+
+Wrong guesses, and rejected options:
+
+- For 2, the first fix remembered those files only while an expired peer was not inventoried. Its test still got 404, probably because the backup's roster
+  lacked the holders. They are now always remembered. The cost: a lying peer that kept a deleted file can keep it readable after a rollback, until it is uploaded and deleted again.
+- For 2, keeping the whole recovery open would let one peer turn every 404 of a shard into 503.
+- For 4, clearing the mark of a repeated acknowledgement at each rollback would let the first rollback's tombstones delete a live file. So such a
+  file stays on record without copies, and answers 503 until it is uploaded or deleted again.
+
+### Scripted planted bugs
+
+The earlier suite was unreliable because random faults had to reach each bug's state. With a script for each, the first run caught 21 of 25:
+
+| Planted bug | Why it escaped | Change |
+| --- | --- | --- |
+| `TwoGroupsSuffice` | Placement has its own constant, and refused the upload. | The overlay changes both. |
+| `InventoryIgnoresLosses` | Probably the audit's reads, which report a missing copy. Only the last listing is checked. | It is now `CatalogIgnoresLosses`, which ignores both sources. The narrower bug is a gap of the checker. |
+| `GatewayLossIsDeparture` | With `spare` 1 and two reachable copies, the policy keeps the last slot, so the result depended on the placement. | `spare` 3 |
+| `ExcessIsNeverTrimmed` | A violation of `copy-limit` skipped `rejoin-limit` for that file. | Both are checked. |
+
+At `3213872`, two consecutive runs caught all 25 by their own rules, with no violation without the overlays. They took 184 and 109 s, with 13 cases at once.
+The slow recoveries that were [seen on separate machines](#false-reports-in-the-release-check) remain undiagnosed.
+
+### Review of the simulation's oracle at `6ee1266`
+
+| Change | Finding |
+| --- | --- |
+| Committed slots and unconfirmed removals block an upload. | The design counts both. But the oracle now learns slots from the leader's commands, so a needless reservation on an online peer that later departs excuses a refusal. |
+| A denied copy counts again only when it is revealed. | Sound: no protocol can find it. |
+| The floor is at most the limit minus the blocking peers. | Weaker than the design: a blocking peer with a reachable copy is subtracted, and also counted as reachable. Subtracting only the other blocking peers passed 100 seeds. |
+| Deleted tests | The test that a deleted file's returning copy counts did not depend on slot order, and is back as `TestDeletedContentCountsItsReturningCopy`. |
