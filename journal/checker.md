@@ -480,7 +480,7 @@ None had clock skew, and `make check` with its 10 million requests was not run.
 | 4 | An upload was refused indefinitely. | A second rollback undid a delete, and `recover` ignores tombstones of a file that was acknowledged again after the first. Every holder refused the generation, and every request spent its four rounds on the same holders. | Such refusals do not count as rounds. |
 | 5 | Status 500 from CompleteMultipartUpload | An error in the recorder. A slow completion starts with 200, as in S3, and the SDK reports the `ServiceUnavailable` in its body as 500. | The recorder uses the error code. |
 | 6 | A file was readable after a 204 (seed 50202). | Inferred from the timeline: between the delete's lookup and its commit, `recover` removed the restored generation, and later recorded one in another volume. The delete took the file for deleted. | The catalog aborts such a delete, and the gateway starts it again. |
-| 7 | Four copies at a limit of 3 (seed 50207) | The coordinators' loss interrupted an upload, which left one copy. `recover` reports it as unconfirmed, and may neither record nor remove it. A later upload does not count it. | **Open, and not exempt.** `recover --min-copies 1` should merge it. A fix must give a verified, unconfirmed copy a slot. |
+| 7 | Four copies at a limit of 3 (seed 50207) | The coordinators' loss interrupted an upload, which left one copy. `recover` reports it as unconfirmed, and may neither record nor remove it. A later upload does not count it. | An upload of the content now records the copy first, and `recover` merges it if the content is stored already. |
 
 Wrong guesses, and rejected options:
 

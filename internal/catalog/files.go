@@ -68,6 +68,7 @@ func (t *shardTransaction) readManifestEntry(volumeID, generation uint64) *wire.
 }
 
 func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
+	t.recoverUnconfirmedCopy(command.FileId)
 	file := t.readFile(command.FileId)
 	if HasGeneration(file) {
 		return Result{File: file}

@@ -33,8 +33,13 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 		}
 	}
 	for _, entry := range command.UnconfirmedFiles {
-		if volume.Unknown.Contains(entry.Generation) {
-			t.recordUnconfirmedCopy(entry.FileId)
+		switch {
+		case !volume.Unknown.Contains(entry.Generation):
+		case HasGeneration(t.readFile(entry.FileId)):
+			// The catalog has the content, so the copy is a duplicate and brings no deleted file back.
+			t.recoverFile(volume, entry, command, outcome)
+		default:
+			t.recordUnconfirmedCopy(command, entry)
 		}
 	}
 	recovered := volume.Live.Subtract(live)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 	prefixTermEnd     = 't' // term ID -> the change count at which the term ended
 	prefixInventoried = 'w' // peer ID -> empty; the peers inventoried since the rollback, while it may lack files
 	prefixHashDelete  = 'k' // file ID -> empty; the deletes by hash of the same period
-	prefixUnrecorded  = 'q' // file ID -> empty; the verified files that recovery found on too few peers
+	prefixUnrecorded  = 'q' // file ID -> wire.RecoverVolumeRequest; the verified files that recovery found on too few peers
 )
 
 func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Result {
@@ -140,9 +141,23 @@ func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
 	return readRecord(reader, makeIDKey(prefixUnrecorded, fileID), &wire.Empty{})
 }
 
-func (t *shardTransaction) recordUnconfirmedCopy(fileID []byte) {
-	if file := t.readFile(fileID); t.meta.History.GetMayLackFiles() && !t.isDeletedByClient(fileID, file) {
-		t.write(makeIDKey(prefixUnrecorded, fileID), &wire.Empty{})
+func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) {
+	if !t.meta.History.GetMayLackFiles() || t.isDeletedByClient(entry.FileId, t.readFile(entry.FileId)) {
+		return
+	}
+	record := &wire.RecoverVolumeRequest{VolumeId: command.VolumeId, Files: []*wire.FileEntry{entry}}
+	for _, copies := range command.Copies {
+		if seqset.Set(copies.Generations).Contains(entry.Generation) {
+			record.Copies = append(record.Copies, &wire.PeerCopies{PeerId: copies.PeerId, Generations: []byte(seqset.Of(entry.Generation))})
+		}
+	}
+	t.write(makeIDKey(prefixUnrecorded, entry.FileId), record)
+}
+
+// recoverUnconfirmedCopy takes an upload for the second witness of a file, so that the copy counts toward the limit.
+func (t *shardTransaction) recoverUnconfirmedCopy(fileID []byte) {
+	if record := (&wire.RecoverVolumeRequest{}); t.meta.History.GetRollbackTimeMs() != 0 && t.read(makeIDKey(prefixUnrecorded, fileID), record) {
+		t.recoverVolume(record)
 	}
 }
 

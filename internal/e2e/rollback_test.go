@@ -279,3 +279,27 @@ func TestOldCoordinatorDisksLoseNoFile(t *testing.T) {
 		})
 	}
 }
+
+func TestSoleForgottenCopyCountsAfterUpload(t *testing.T) {
+	for _, isUploadFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("isUploadFirst=", isUploadFirst), func(t *testing.T) {
+			cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.Spare = 3, 0 })
+			restore := cluster.takeBackup()
+			file := cluster.uploadToAll(makeContent(100_000))
+			lostHolders := cluster.listDiskCopies(file)[1:]
+			for _, change := range []func(string) error{cluster.KillNode, cluster.WipeNode, cluster.StartNode} {
+				cluster.forNodes(change, lostHolders...)
+			}
+			restore()
+			if isUploadFirst {
+				cluster.upload(file.content)
+				cluster.requireRecovery(cliutil.ExitSuccess, 0, 0)
+			} else {
+				cluster.requireRecovery(cliutil.ExitDegraded, 0, 0)
+				cluster.upload(file.content)
+			}
+			cluster.waitForDiskCopies(file, 3)
+			cluster.require(cluster.checkRead(file))
+		})
+	}
+}

@@ -301,23 +301,32 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 			return report, err
 		}
 	}
-	for batch := range slices.Chunk(verified, maxCommandFiles) {
-		duplicates, err := commit(batch, &wire.RecoverVolumeRequest{Files: makeEntries(batch)})
-		if err == nil && mergesDuplicates && len(duplicates) > 0 {
-			request := &wire.RecoverVolumeRequest{Files: makeEntries(duplicates), Merges: r.planMerges(ctx, volumeID, duplicates, listed)}
-			duplicates, err = commit(duplicates, request)
+	commitFiles := func(claims []claim, makeRequest func([]*wire.FileEntry) *wire.RecoverVolumeRequest) error {
+		for batch := range slices.Chunk(claims, maxCommandFiles) {
+			duplicates, err := commit(batch, makeRequest(makeEntries(batch)))
+			if err == nil && mergesDuplicates && len(duplicates) > 0 {
+				request := makeRequest(makeEntries(duplicates))
+				request.Merges = r.planMerges(ctx, volumeID, duplicates, listed)
+				duplicates, err = commit(duplicates, request)
+			}
+			if err != nil {
+				return err
+			}
+			report.DuplicateFiles += int64(len(duplicates))
 		}
-		if err != nil {
-			return report, err
-		}
-		report.DuplicateFiles += int64(len(duplicates))
+		return ctx.Err()
 	}
-	for batch := range slices.Chunk(r.verifyClaims(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard)), maxCommandFiles) {
-		if _, err := commit(nil, &wire.RecoverVolumeRequest{UnconfirmedFiles: makeEntries(batch)}); err != nil {
-			return report, err
-		}
+	if err := commitFiles(verified, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
+		return &wire.RecoverVolumeRequest{Files: files}
+	}); err != nil {
+		return report, err
 	}
-	return report, ctx.Err()
+	mergedCount, unconfirmed := report.MergedFiles, r.verifyClaims(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
+	err = commitFiles(unconfirmed, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
+		return &wire.RecoverVolumeRequest{UnconfirmedFiles: files}
+	})
+	report.UnconfirmedFiles -= report.MergedFiles - mergedCount
+	return report, err
 }
 
 func selectClaims(claims []claim, generations []uint64) []claim {

@@ -100,7 +100,7 @@ func (d *disk) confirmsRemoval(key generationKey) bool {
 
 type violation struct{ rule, message string }
 
-// oracle checks the promises from the mock disks and the clients' results alone; it never reads the leader's state.
+// oracle checks the promises from the mock disks and the clients' results. Committed slots only justify refusals.
 // Service time is time during which a peer is connected, and a leader has a quorum and can observe it.
 // All methods require mockNetwork.mutex.
 type oracle struct {
@@ -378,7 +378,14 @@ func (o *oracle) checkConvergence(floor int) {
 		if count := countCopiesIf(file, func(stored *diskCopy) bool { return stored.disk.isOnline && !isLive(stored) }); count > 0 {
 			o.reportViolation(ruleConvergence, file, "has %d copies of dead generations on online peers", count)
 		}
-		if count := countCopiesIf(file, (*diskCopy).isReachable); count > 0 && count < min(floor, o.copyLimit-len(o.listBlockingPeers(file))) {
+		// A blocking peer whose copy is reachable takes no slot away from the reachable copies.
+		blockingPeers := o.listBlockingPeers(file)
+		for _, stored := range file.copies {
+			if stored.isReachable() {
+				delete(blockingPeers, stored.disk.id)
+			}
+		}
+		if count := countCopiesIf(file, (*diskCopy).isReachable); count > 0 && count < min(floor, o.copyLimit-len(blockingPeers)) {
 			o.reportViolation(ruleConvergence, file, "has %d reachable copies; the floor is %d", count, floor)
 		}
 	}
