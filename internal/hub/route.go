@@ -19,6 +19,9 @@ const (
 // Route returns a caller for the peer; see presence.View.Route. A peer that reports that it is not serving is still called.
 func (h *Hub) Route(peerID uint64) link.Caller { return h.view.Route(peerID) }
 
+// RouteData is Route for the bytes of files.
+func (h *Hub) RouteData(peerID uint64) link.Caller { return h.view.Route(peerID) }
+
 // GetOwnerGateway returns the responsive gateway that ranks first for key, or nil if that is this one.
 func (h *Hub) GetOwnerGateway(key uint64) link.Caller { return h.view.GetOwnerGateway(key) }
 

@@ -9,6 +9,9 @@ import (
 // connections of an Uplink. In arrival order, a small read would wait for the stripes of every large one; see
 // journal/uplink-scheduling.md.
 
+// DeferredDeadline is the distance of a deadline from which its response yields to every photo.
+const DeferredDeadline = 10 * time.Second
+
 const (
 	// maxDeadline bounds the distance of a deadline from the present, in both directions.
 	maxDeadline = time.Hour

@@ -377,9 +377,11 @@ type PeerHealth struct {
 	// Increases when the peer finds that it lost a copy, so that shard leaders take a new inventory.
 	InventoryVersion uint64 `protobuf:"varint,4,opt,name=inventory_version,json=inventoryVersion,proto3" json:"inventory_version,omitempty"`
 	// True while the peer leaves or exceeds its quota. Shard leaders then call PollReleases.
-	Releasing     bool `protobuf:"varint,10,opt,name=releasing,proto3" json:"releasing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Releasing bool `protobuf:"varint,10,opt,name=releasing,proto3" json:"releasing,omitempty"`
+	// What the peer's uplink can carry for the archive, as it has measured it; 0 while unknown.
+	MeasuredUplinkBytesPerSecond int64 `protobuf:"varint,11,opt,name=measured_uplink_bytes_per_second,json=measuredUplinkBytesPerSecond,proto3" json:"measured_uplink_bytes_per_second,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *PeerHealth) Reset() {
@@ -445,6 +447,13 @@ func (x *PeerHealth) GetReleasing() bool {
 		return x.Releasing
 	}
 	return false
+}
+
+func (x *PeerHealth) GetMeasuredUplinkBytesPerSecond() int64 {
+	if x != nil {
+		return x.MeasuredUplinkBytesPerSecond
+	}
+	return 0
 }
 
 type PingRequest struct {
@@ -645,7 +654,9 @@ func (x *ReadRequest) GetDeadlineMs() int32 {
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Foreground bytes that wait for the peer's uplink, this response excluded.
-	QueuedBytes   int64 `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
+	QueuedBytes int64 `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
+	// The part of queued_bytes whose deadline_ms was at least link.DeferredDeadline.
+	DeferredBytes int64 `protobuf:"varint,2,opt,name=deferred_bytes,json=deferredBytes,proto3" json:"deferred_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +694,13 @@ func (*ReadResponse) Descriptor() ([]byte, []int) {
 func (x *ReadResponse) GetQueuedBytes() int64 {
 	if x != nil {
 		return x.QueuedBytes
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetDeferredBytes() int64 {
+	if x != nil {
+		return x.DeferredBytes
 	}
 	return 0
 }
@@ -1574,7 +1592,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
-	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\xae\x01\n" +
+	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\xf6\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1c\n" +
@@ -1583,7 +1601,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12+\n" +
 	"\x11inventory_version\x18\x04 \x01(\x04R\x10inventoryVersion\x12\x1c\n" +
 	"\treleasing\x18\n" +
-	" \x01(\bR\treleasing\"n\n" +
+	" \x01(\bR\treleasing\x12F\n" +
+	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\"n\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\"e\n" +
@@ -1600,9 +1619,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x11R\n" +
-	"deadlineMs\"1\n" +
+	"deadlineMs\"X\n" +
 	"\fReadResponse\x12!\n" +
-	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\"\xec\x01\n" +
+	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
+	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xec\x01\n" +
 	"\rAppendRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12,\n" +
