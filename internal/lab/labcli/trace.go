@@ -39,6 +39,9 @@ func newTraceGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Days, "days", options.Days, "length of the trace")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generator")
 	flags.BoolVar(&options.HasTrueLabels, "true-labels", false, "declare every peer's true time zone and ISP; by default 4% are missing and 2% wrong")
+	flags.StringVar(&options.Uplinks, "uplinks", trace.UplinksTiered, "uplink population: tiered (5 to 500 Mbit/s, median 20) or slow (log-normal, median 15)")
+	flags.Float64Var(&options.HabitChangeShare, "habit-change-share", 0, "fraction of peers that get a new routine within one week")
+	flags.IntVar(&options.HabitChangeDay, "habit-change-day", 21, "first day of that week")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory that receives peers.csv and sessions.csv")
 	cliutil.RequireFlags(command, "output-directory")
 	return command

@@ -41,6 +41,18 @@ func (g *generator) drawActivity(kind peerKind, zoneHours float64) []interval {
 	return g.drawHabitualActivity(zoneHours)
 }
 
+// replaceRoutine returns activity up to a random time in the week of habit changes, and a newly drawn one after it.
+func (g *generator) replaceRoutine(activity []interval, zoneHours float64) []interval {
+	changeHour := (float64(g.options.HabitChangeDay) + 7*g.random.Float64()) * hoursPerDay
+	for index := range activity {
+		activity[index].end = min(activity[index].end, changeHour)
+	}
+	for _, period := range g.drawActivity(peerKind(g.drawIndex(kindWeights)), zoneHours) {
+		activity = append(activity, interval{max(period.start, changeHour), period.end})
+	}
+	return activity
+}
+
 func (g *generator) drawAlternatingActivity(medianSessionHours, medianAbsenceHours float64) (activity []interval) {
 	for hour := -burnInHours * (1 + g.random.Float64()); hour < g.endHour; {
 		end := hour + g.drawLogNormal(medianSessionHours, 0.9)

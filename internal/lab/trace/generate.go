@@ -47,6 +47,12 @@ type GenerateOptions struct {
 	Seed      uint64
 	// HasTrueLabels makes every peer declare its true time zone and ISP. The sessions stay the same.
 	HasTrueLabels bool
+	// Uplinks is UplinksTiered, which "" also selects, or UplinksSlow. The sessions stay the same.
+	Uplinks string
+	// HabitChangeShare is the fraction of peers that get an independent new routine, of any kind, during the week that
+	// starts on HabitChangeDay.
+	HabitChangeShare float64
+	HabitChangeDay   int
 }
 
 // Validate returns an error that names the first option that is out of range.
@@ -57,6 +63,12 @@ func (o GenerateOptions) Validate() error {
 		return fmt.Errorf("days is %d; expected 1 to %d", o.Days, maxDays)
 	case o.PeerCount < 1 || o.PeerCount > maxPeerDays/o.Days:
 		return fmt.Errorf("peers is %d; expected 1 to %d for %d days", o.PeerCount, maxPeerDays/o.Days, o.Days)
+	case o.Uplinks != "" && o.Uplinks != UplinksTiered && o.Uplinks != UplinksSlow:
+		return fmt.Errorf("uplinks is %q; expected %q or %q", o.Uplinks, UplinksTiered, UplinksSlow)
+	case !(o.HabitChangeShare >= 0 && o.HabitChangeShare <= 1):
+		return fmt.Errorf("habit change share is %v; expected 0 to 1", o.HabitChangeShare)
+	case o.HabitChangeShare > 0 && (o.HabitChangeDay < 0 || o.HabitChangeDay >= o.Days):
+		return fmt.Errorf("habit change day is %d; expected 0 to %d", o.HabitChangeDay, o.Days-1)
 	}
 	return nil
 }
@@ -69,7 +81,7 @@ func Generate(options GenerateOptions) *Trace {
 		return result
 	}
 	g := &generator{random: rand.New(rand.NewPCG(options.Seed, 0x6765_6e65)), endHour: result.Duration.Hours()}
-	g.hasTrueLabels = options.HasTrueLabels
+	g.options = options
 	for range zoneMinutes {
 		zone := zoneSchedule{holidays: g.drawIntervals(meanHoursBetweenPublicHolidays, 3*hoursPerDay, 0.3)}
 		for network := range zone.outages {
@@ -85,6 +97,9 @@ func Generate(options GenerateOptions) *Trace {
 			joinHours = append(joinHours, membership.end)
 		}
 		result.Peers = append(result.Peers, g.generatePeer(strconv.Itoa(index), membership))
+	}
+	if options.Uplinks == UplinksSlow {
+		result.AssignSlowUplinks(options.Seed)
 	}
 	return result
 }
@@ -102,8 +117,7 @@ type generator struct {
 	random  *rand.Rand
 	endHour float64
 	zones   []zoneSchedule
-
-	hasTrueLabels bool
+	options GenerateOptions
 }
 
 func (g *generator) generatePeer(id string, membership interval) Peer {
@@ -114,12 +128,15 @@ func (g *generator) generatePeer(id string, membership interval) Peer {
 		UplinkBytesPerSecond: uplinkMbits[g.drawIndex(uplinkWeights)] * bytesPerMegabit,
 	}
 	g.declareLabels(&peer, zone, network)
-	if g.hasTrueLabels {
+	if g.options.HasTrueLabels {
 		peer.TimeZoneMinutes, peer.HasTimeZone, peer.ISP = zoneMinutes[zone], true, formatGeneratedISP(zone, network)
 	}
 
 	kind := peerKind(g.drawIndex(kindWeights))
 	activity := g.drawActivity(kind, float64(zoneMinutes[zone])/60)
+	if share := g.options.HabitChangeShare; share > 0 && g.random.Float64() < share {
+		activity = g.replaceRoutine(activity, float64(zoneMinutes[zone])/60)
+	}
 	absences := append([]interval{{math.Inf(-1), membership.start}, {min(membership.end, g.endHour), math.Inf(1)}},
 		g.zones[zone].outages[network]...)
 	if kind != stablePeer {
