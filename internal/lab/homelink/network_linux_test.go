@@ -1,0 +1,87 @@
+package homelink
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var errIsolation error
+
+func TestMain(m *testing.M) {
+	errIsolation = Isolate()
+	os.Exit(m.Run())
+}
+
+func createHome(t *testing.T, link Link) *Home {
+	if errIsolation != nil {
+		t.Skip(errIsolation)
+	}
+	network, err := NewNetwork(1)
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(network.Close)
+	home, err := network.AddHome(link)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return home
+}
+
+func TestUploadUsesCubicAndCannotExceedTheLink(t *testing.T) {
+	const size = 500_000
+	link := NewLink(1_000_000, 40*time.Millisecond, 0)
+	home := createHome(t, link)
+	listener, err := net.Listen("tcp", HostAddress+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	start := time.Now()
+	var sender net.Conn
+	if err := home.Run(func() (err error) { sender, err = net.Dial("tcp", listener.Addr().String()); return err }); err != nil {
+		t.Fatal(err)
+	}
+	raw, _ := sender.(*net.TCPConn).SyscallConn()
+	_ = raw.Control(func(descriptor uintptr) {
+		if name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "cubic" {
+			t.Errorf("congestion control is %q, %v; expected cubic", name, err)
+		}
+	})
+	go func() {
+		_, _ = sender.Write(make([]byte, size))
+		sender.Close()
+	}()
+	receiver, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	if count, err := io.Copy(io.Discard, receiver); count != size {
+		t.Fatalf("received %d bytes, %v; expected %d", count, err, size)
+	}
+	if elapsed, minimum := time.Since(start), 500*time.Millisecond+link.RoundTrip; elapsed < minimum {
+		t.Errorf("the upload took %v; expected at least %v", elapsed, minimum)
+	}
+	uplink := home.TakeStatistics().Uplink
+	t.Log(time.Since(start), uplink.DeliveredBytes, uplink.GetDelayQuantile(0.95))
+	if uplink.DeliveredBytes < size*102/100 {
+		t.Errorf("delivered bytes is %d; expected %d and the headers of 1500-byte packets", uplink.DeliveredBytes, size)
+	}
+}
+
+func TestCommandRunsInsideTheHome(t *testing.T) {
+	home := createHome(t, Link{})
+	var output []byte
+	err := home.Run(func() (err error) { output, err = exec.Command("cat", "/proc/net/fib_trie").Output(); return err })
+	if err != nil || !strings.Contains(string(output), home.GetAddress()) || strings.Contains(string(output), HostAddress) {
+		t.Errorf("the command's routes are %q, %v; expected only the home's address", output, err)
+	}
+}
