@@ -43,7 +43,8 @@ type Response struct {
 	// isPooled lets a Conn recycle the payload after sending it.
 	isPooled bool
 	// deadline is when the response is due, or zero.
-	deadline time.Time
+	deadline   time.Time
+	isDeferred bool
 }
 
 // Caller executes calls.
@@ -131,7 +132,10 @@ func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []by
 		if err != nil {
 			return Response{}, Errorf(CodeInternal, "encode %s response: %w", m.Name, err)
 		}
-		return Response{Header: header, Payload: payload, isPooled: template.isPooled, deadline: getResponseDeadline(request)}, nil
+		return Response{
+			Header: header, Payload: payload, isPooled: template.isPooled,
+			deadline: getResponseDeadline(request), isDeferred: isDeferredRequest(request),
+		}, nil
 	}
 }
 

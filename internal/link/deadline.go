@@ -35,6 +35,11 @@ func getResponseDeadline(request any) time.Time {
 	return time.Now().Add(min(max(time.Duration(timed.GetDeadlineMs())*time.Millisecond, -maxDeadline), maxDeadline))
 }
 
+func isDeferredRequest(request any) bool {
+	timed, ok := request.(deadlineRequest)
+	return ok && int64(timed.GetDeadlineMs()) >= DeferredDeadline.Milliseconds()
+}
+
 // findEarliestLane returns the foreground lane with the earliest deadline, and that deadline. Messages without one sort
 // first in their lane, and hide those behind them. The deadline is zero if none is found.
 func (q *sendQueue) findEarliestLane() (earliestLane uint8, earliest time.Time) {

@@ -134,11 +134,12 @@ func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err er
 		response.Payload = []byte(truncateErrorText(GetRedirect(err)))
 	}
 	call.response = message{
-		kind:     frameResponse,
-		envelope: envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
-		incoming: call,
-		isPooled: response.isPooled,
-		deadline: response.deadline,
+		kind:       frameResponse,
+		envelope:   envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
+		incoming:   call,
+		isPooled:   response.isPooled,
+		deadline:   response.deadline,
+		isDeferred: response.isDeferred,
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)

@@ -25,6 +25,8 @@ type message struct {
 	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
 	deadline    time.Time
 	isPostponed bool
+	// isDeferred is set if the request's deadline was at least DeferredDeadline away.
+	isDeferred bool
 
 	previous, next *message
 	sentSize       int
@@ -164,6 +166,9 @@ func (q *sendQueue) addQueuedBytes(m *message, delta int) {
 	q.size += delta
 	if q.uplink != nil && !m.isBackground {
 		q.uplink.queuedBytes.Add(int64(delta))
+		if m.isDeferred {
+			q.uplink.deferredBytes.Add(int64(delta))
+		}
 	}
 }
 

@@ -28,9 +28,9 @@ const QuietBytes = 2 * minQuantum
 // Bulk data is sent one quantum at a time while the balance is not negative. Control frames and small messages may
 // overdraw the balance by a further burst, so they do not wait for bulk data, which repays the debt.
 type Uplink struct {
-	rate, burst float64
-	quantum     int
-	queuedBytes atomic.Int64
+	rate, burst                float64
+	quantum                    int
+	queuedBytes, deferredBytes atomic.Int64
 
 	mu        sync.Mutex
 	tokens    float64
@@ -63,6 +63,9 @@ func (u *Uplink) GetQueuedBytes() int64 {
 	}
 	return u.queuedBytes.Load()
 }
+
+// GetDeferredBytes returns the part of GetQueuedBytes whose deadlines were at least DeferredDeadline away.
+func (u *Uplink) GetDeferredBytes() int64 { return u.deferredBytes.Load() }
 
 func (u *Uplink) isLimited() bool { return u != nil && u.rate > 0 }
 

@@ -74,7 +74,7 @@ func (d *daemon) admitRead() error {
 // makeReadResponse returns nil, which needs no encoding, while nothing is queued.
 func (d *daemon) makeReadResponse() *wire.ReadResponse {
 	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > 0 {
-		return &wire.ReadResponse{QueuedBytes: queuedBytes}
+		return &wire.ReadResponse{QueuedBytes: queuedBytes, DeferredBytes: min(d.uplink.Load().GetDeferredBytes(), queuedBytes)}
 	}
 	return nil
 }

@@ -231,7 +231,9 @@ func (d *daemon) adoptSettings(settings Settings) error {
 	if err := settings.save(d.directory); err != nil {
 		return err
 	}
-	d.settings.Store(&settings)
+	if previous := d.settings.Swap(&settings); previous == nil || previous.UplinkBytesPerSecond != settings.UplinkBytesPerSecond {
+		d.uplink.Store(link.NewUplink(settings.UplinkBytesPerSecond))
+	}
 	d.store.SetQuota(settings.QuotaBytes)
 	d.resetRelease()
 	return nil
