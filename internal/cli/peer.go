@@ -56,7 +56,6 @@ type peerFlags struct {
 	timeZone        string
 	network         string
 	sendDelay       time.Duration
-	linkCount       int
 	ignoresDiskSize bool
 }
 
@@ -69,7 +68,8 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
 	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
 	flags.StringVar(&f.network, "isp", "", "internet provider (default: derived from the peer's address)")
-	flags.IntVar(&f.linkCount, "gateway-links", 2, "gateways to stay connected to; at least 2 are used")
+	flags.Int("gateway-links", 2, "has no effect")
+	cobra.CheckErr(flags.MarkDeprecated("gateway-links", "and has no effect: the peer connects to further gateways when they ask"))
 	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
 	flags.BoolVar(&f.ignoresDiskSize, "ignore-disk-size", false, "for tests: declare a quota above the disk's size unchanged")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("send-delay"), flags.MarkHidden("ignore-disk-size")))
@@ -99,7 +99,7 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 		return err
 	}
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger, config.SendDelay, config.LinkCount, config.IgnoresDiskSize = logger, f.sendDelay, f.linkCount, f.ignoresDiskSize
+		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
 		return peer.Run(ctx, config)
 	})
 }

@@ -28,6 +28,7 @@ func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listen
 
 // newHTTPHandler returns the handler of the HTTP API and the dashboard.
 func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) http.Handler {
+	d.peers.RegisterMetrics(metrics)
 	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
 		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},

@@ -3,6 +3,7 @@ package hub
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
@@ -66,19 +67,21 @@ func (h *Hub) serveServer(ctx context.Context, request link.Request) (link.Respo
 	case request.Method == wire.WatchPresence.ID, request.Method == wire.GetLastSeen.ID:
 		return h.serverMux.Call(ctx, request)
 	}
-	return h.config.ServerMux.Call(ctx, request)
+	response, err := h.config.ServerMux.Call(ctx, request)
+	h.metrics.servedBytes.Add(float64(len(request.Payload) + len(response.Payload)))
+	return response, err
 }
 
 // peerHandler serves one connection of a peer, or of a client without a certificate.
 type peerHandler struct {
 	hub       *Hub
 	principal identity.Principal
-	// admissionResult receives true when the connection becomes a session, and false when it is refused. The first
+	// admissionResult receives true when the connection is admitted, and false when it is refused. The first
 	// value counts.
 	admissionResult chan bool
 }
 
-// waitForHello closes conn unless it becomes a session within the hello timeout.
+// waitForHello closes conn unless it becomes a session or a data link within the hello timeout.
 func (p *peerHandler) waitForHello(conn *link.Conn) {
 	defer p.hub.pendingCount.Add(-1)
 	timer := time.NewTimer(p.hub.timeouts.hello)
@@ -110,14 +113,14 @@ func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Resp
 	response, err := p.dispatchRequest(ctx, request)
 	if code := link.GetCode(err); code == link.CodeDenied || code == link.CodeConflict {
 		p.reportAdmission(false)
-	} else if err == nil && request.Method == wire.Hello.ID {
+	} else if err == nil && isAdmissionMethod(request.Method) {
 		p.reportAdmission(true)
 	}
 	return response, err
 }
 
 func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request) (link.Response, error) {
-	isAllowed := request.Method == wire.Enroll.ID || request.Method == wire.Hello.ID && p.principal.Role == identity.RolePeer
+	isAllowed := request.Method == wire.Enroll.ID || isAdmissionMethod(request.Method) && p.principal.Role == identity.RolePeer
 	if !isAllowed || request.Target != 0 {
 		return link.Response{}, link.Errorf(link.CodeDenied,
 			"method %d with target %016x is not allowed on this connection", request.Method, request.Target)
@@ -126,5 +129,21 @@ func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request)
 	mux := link.NewMux()
 	wire.Enroll.Handle(mux, p.enrollPeer)
 	wire.Hello.Handle(mux, p.admitPeer)
+	wire.OpenDataLink.Handle(mux, p.admitDataLink)
 	return mux.Call(ctx, request)
+}
+
+func isAdmissionMethod(method uint16) bool {
+	return method == wire.Hello.ID || method == wire.OpenDataLink.ID
+}
+
+// noKeepaliveListener disables TCP keepalives, which every idle data link would send. All links have timeouts of their own.
+type noKeepaliveListener struct{ net.Listener }
+
+func (l noKeepaliveListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false) // A failure costs only idle packets.
+	}
+	return socket, err
 }

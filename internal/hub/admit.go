@@ -99,7 +99,7 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 		return nil, err
 	}
 	s := newSession(conn, p.principal, request, spec, receivedAt)
-	s.route = h.view.NewDirectRoute(p.principal.PeerID, s)
+	s.route = h.view.NewDirectRoute(p.principal.PeerID, s, nil)
 	for isInstalled := false; !isInstalled; {
 		incumbent := h.getSession(p.principal.PeerID)
 		if incumbent != nil && incumbent.conn == conn {

@@ -1,5 +1,5 @@
 // Package hub is a gateway's link side. It enrols peers, holds their connections, publishes their presence, and
-// forwards other servers' calls to them.
+// forwards other servers' calls to them. It asks the peers of other gateways for data links, so that file bytes need no relay.
 //
 // A peer has at most one session on a hub. A hub that may have missed its peers through its own fault starts a new
 // unsettled incarnation before it reports any of them offline, so that watchers treat them as unknown.
@@ -48,6 +48,8 @@ type Hub struct {
 	log       *changeLog
 	serverMux *link.Mux
 	sessions  sync.Map // peer ID to *session
+	dataLinks *dataLinkTable
+	metrics   metrics
 	// pendingCount is the number of connections that wait for a Hello.
 	pendingCount atomic.Int64
 
@@ -100,6 +102,8 @@ func New(config Config) *Hub {
 		timeouts:        defaultTimeouts,
 		log:             newChangeLog(changeLogCapacity),
 		serverMux:       link.NewMux(),
+		dataLinks:       newDataLinkTable(),
+		metrics:         newMetrics(),
 		hasSettings:     make(chan struct{}),
 		settingsChanged: make(chan struct{}, 1),
 	}
@@ -107,7 +111,7 @@ func New(config Config) *Hub {
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
 	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
 	wire.HandleProgramVersion(config.ServerMux)
-	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute)
+	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute, h.closeObsoleteDataLink)
 	return h
 }
 
@@ -119,8 +123,10 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.serveCtx = ctx
 	h.mutex.Unlock()
 	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
+	h.dataLinks.setContext(ctx)
+	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
 
-	err := link.Serve(ctx, listener, h.config.Authority.NewServerTLS(), h.acceptConnection)
+	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
 
 	h.mutex.Lock()
 	cancel()
@@ -166,6 +172,7 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 			h.closeSession(s, "revoked")
 		}
 	}
+	h.closeRevokedDataLinks(next)
 }
 
 func makeSet(ids []uint64) map[uint64]bool {
@@ -203,16 +210,18 @@ func (h *Hub) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence) {
 	return h.view.GetPeer(peerID)
 }
 
-// IsLocal returns whether the peer is online on this gateway.
-func (h *Hub) IsLocal(peerID uint64) bool { return h.getLocalPresence(peerID).GetOnline() }
+// IsLocal returns whether the peer is online on this gateway, or has a data link to it.
+func (h *Hub) IsLocal(peerID uint64) bool {
+	return h.getLocalPresence(peerID).GetOnline() || h.dataLinks.getLink(peerID) != nil
+}
 
 // GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
 func (h *Hub) GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool) {
-	s := h.getSession(peerID)
-	if s == nil {
+	c := h.getPeerConn(peerID)
+	if c == nil {
 		return 0, false
 	}
-	return s.conn.GetIdleTime(), true
+	return c.conn.GetIdleTime(), true
 }
 
 // ListOnlinePeers returns the IDs of the peers that are online on any gateway, in ascending order.

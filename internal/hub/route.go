@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -16,11 +17,21 @@ const (
 	maxQuietTime = time.Second
 )
 
+// peerConn is a peer's admitted connection: that of a session, or a data link.
+type peerConn struct {
+	conn      *link.Conn
+	route     *presence.RouteMonitor
+	principal identity.Principal
+	bootID    uint64
+	quietTime time.Duration
+}
+
+func newPeerConn(conn *link.Conn, principal identity.Principal, bootID uint64, spec *wire.PeerSpec) *peerConn {
+	return &peerConn{conn: conn, principal: principal, bootID: bootID, quietTime: computeQuietTime(spec.GetUplinkBytesPerSecond())}
+}
+
 // Route returns a caller for the peer; see presence.View.Route. A peer that reports that it is not serving is still called.
 func (h *Hub) Route(peerID uint64) link.Caller { return h.view.Route(peerID) }
-
-// RouteData is Route for the bytes of files.
-func (h *Hub) RouteData(peerID uint64) link.Caller { return h.view.Route(peerID) }
 
 // GetOwnerGateway returns the responsive gateway that ranks first for key, or nil if that is this one.
 func (h *Hub) GetOwnerGateway(key uint64) link.Caller { return h.view.GetOwnerGateway(key) }
@@ -29,7 +40,18 @@ func (h *Hub) getDirectRoute(peerID uint64) (route *presence.RouteMonitor, isOve
 	if s := h.getSession(peerID); s != nil {
 		return s.route, s.isOverdue.Load()
 	}
+	if l := h.dataLinks.getLink(peerID); l != nil {
+		return l.route, false
+	}
 	return nil, false
+}
+
+// getPeerConn returns the connection that getDirectRoute uses, or nil.
+func (h *Hub) getPeerConn(peerID uint64) *peerConn {
+	if s := h.getSession(peerID); s != nil {
+		return s.peerConn
+	}
+	return h.dataLinks.getLink(peerID)
 }
 
 // forwardRequest sends a server's request to a peer of this gateway. It never uses another gateway.
@@ -39,24 +61,25 @@ func (h *Hub) forwardRequest(ctx context.Context, request link.Request) (link.Re
 		return link.Response{}, link.Errorf(link.CodeUnavailable,
 			"peer %016x has no link to gateway %s", request.Target, h.config.AdvertiseAddress)
 	}
-	return s.Call(ctx, request)
+	response, err := s.Call(ctx, request)
+	h.metrics.relayedBytes.Add(float64(len(request.Payload) + len(response.Payload)))
+	return response, err
 }
 
 // Call sends request to the peer. It answers wire.Probe itself, as soon as the link is known to deliver bytes, because
 // a busy peer's answer would wait behind the data in its socket.
-func (s *session) Call(ctx context.Context, request link.Request) (link.Response, error) {
+func (c *peerConn) Call(ctx context.Context, request link.Request) (link.Response, error) {
 	if request.Method != wire.Probe.ID {
 		request.Target = 0
-		return s.conn.Call(ctx, request)
+		return c.conn.Call(ctx, request)
 	}
-	if s.conn.GetIdleTime() < s.getQuietTime() {
+	if c.conn.GetIdleTime() < c.quietTime {
 		return link.Response{}, nil
 	}
-	return link.Response{}, s.conn.Ping(ctx)
+	return link.Response{}, c.conn.Ping(ctx)
 }
 
-func (s *session) getQuietTime() time.Duration {
-	bytesPerSecond := s.presence.Load().Spec.GetUplinkBytesPerSecond()
+func computeQuietTime(bytesPerSecond int64) time.Duration {
 	if bytesPerSecond <= 0 {
 		return minQuietTime
 	}

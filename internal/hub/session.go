@@ -10,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -23,14 +22,13 @@ const (
 	// A change of used_bytes is published when it reaches 1/usedBytesSteps of the quota, and minUsedBytesStep.
 	usedBytesSteps   = 64
 	minUsedBytesStep = 1 << 20
+	// A change of the measured uplink is published when it exceeds 1/uplinkChangeDivisor of the published value.
+	uplinkChangeDivisor = 4
 )
 
 // session is a peer's connection after its Hello.
 type session struct {
-	conn      *link.Conn
-	route     *presence.RouteMonitor
-	principal identity.Principal
-	bootID    uint64
+	*peerConn
 	// startedAt is when the peer's process started, on this gateway's monotonic clock.
 	startedAt time.Time
 	// presence is the last published value. It is never nil and never modified.
@@ -45,9 +43,7 @@ func newSession(
 	conn *link.Conn, principal identity.Principal, hello *wire.HelloRequest, spec *wire.PeerSpec, now time.Time,
 ) *session {
 	s := &session{
-		conn:      conn,
-		principal: principal,
-		bootID:    hello.BootId,
+		peerConn:  newPeerConn(conn, principal, hello.BootId, spec),
 		startedAt: now.Add(-time.Duration(hello.RunningMs) * time.Millisecond),
 	}
 	s.presence.Store(&wire.PeerPresence{
@@ -179,7 +175,9 @@ func (h *Hub) updateHealth(s *session, health *wire.PeerHealth) {
 func hasSignificantChange(previous *wire.PeerPresence, health *wire.PeerHealth) bool {
 	published := previous.Health
 	usedBytesChange := max(health.UsedBytes-published.UsedBytes, published.UsedBytes-health.UsedBytes)
+	uplinkChange := health.MeasuredUplinkBytesPerSecond - published.MeasuredUplinkBytesPerSecond
 	return health.Serving != published.Serving || health.Accepting != published.Accepting ||
 		health.InventoryVersion != published.InventoryVersion || health.Releasing != published.Releasing ||
+		max(uplinkChange, -uplinkChange) > published.MeasuredUplinkBytesPerSecond/uplinkChangeDivisor ||
 		usedBytesChange >= max(previous.Spec.QuotaBytes/usedBytesSteps, minUsedBytesStep)
 }

@@ -75,7 +75,7 @@ func formatPrefix(address net.Addr) string {
 	return netip.PrefixFrom(ip, bits).Masked().String()
 }
 
-// normalizeHealth returns a copy of health that has a bounded used_bytes and no unknown fields.
+// normalizeHealth returns a copy of health that has bounded byte counts and no unknown fields.
 func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
 	return &wire.PeerHealth{
 		Serving:          health.GetServing(),
@@ -83,5 +83,7 @@ func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
 		Releasing:        health.GetReleasing(),
 		UsedBytes:        min(max(health.GetUsedBytes(), 0), wire.MaxDeclaredBytes),
 		InventoryVersion: health.GetInventoryVersion(),
+
+		MeasuredUplinkBytesPerSecond: min(max(health.GetMeasuredUplinkBytesPerSecond(), 0), wire.MaxDeclaredBytes),
 	}
 }

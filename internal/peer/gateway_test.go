@@ -32,6 +32,8 @@ type fakeGateway struct {
 	address string
 	conn    atomic.Pointer[link.Conn]
 	hello   atomic.Pointer[wire.HelloRequest]
+	// dataConns receives the admitted data links.
+	dataConns chan *link.Conn
 	// A refusing gateway admits no connection. A silent one does not answer Hello.
 	isRefusing, isSilent atomic.Bool
 }
@@ -54,7 +56,7 @@ func newFakeCluster(t *testing.T, gatewayCount int) *fakeCluster {
 	for range gatewayCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		testutil.RequireNoError(t, err)
-		g := &fakeGateway{cluster: c, address: listener.Addr().String()}
+		g := &fakeGateway{cluster: c, address: listener.Addr().String(), dataConns: make(chan *link.Conn, maxDataLinks)}
 		c.gateways[g.address], c.addresses = g, append(c.addresses, g.address)
 		starts = append(starts, func() { _ = link.Serve(t.Context(), listener, c.authority.NewServerTLS(), g.acceptConnection) })
 	}
@@ -100,6 +102,10 @@ func (g *fakeGateway) acceptConnection(state tls.ConnectionState) (link.Options,
 			HeartbeatIntervalMs: testHeartbeatInterval.Milliseconds(),
 			RenewCertificate:    c.needsRenewal.Load(),
 		}, nil
+	})
+	wire.OpenDataLink.Handle(mux, func(ctx context.Context, _ *wire.OpenDataLinkRequest) (*wire.Empty, error) {
+		g.dataConns <- link.GetConn(ctx)
+		return nil, nil
 	})
 	return link.Options{Handler: mux}, err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	minLinkCount = 2
+	homeLinkCount = 2
 	// defaultHeartbeatInterval applies until a gateway has sent the cluster's.
 	defaultHeartbeatInterval = time.Second
 	minBackoff               = 50 * time.Millisecond
@@ -42,9 +42,10 @@ type gateway struct {
 
 func (g *gateway) isLinked() bool { return g.session != nil && g.session.isLinked.Load() }
 
-// linkManager keeps links to the first linkCount gateways that answer. One goroutine runs it.
+// linkManager keeps links to the first homeLinkCount gateways that answer. One goroutine runs it.
 type linkManager struct {
 	daemon            *daemon
+	dataLinks         *dataLinkSet
 	gateways          map[string]*gateway
 	fallbackAddresses []string
 	heartbeatInterval time.Duration
@@ -69,6 +70,9 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 		m.fallbackAddresses = slices.Concat(invitation.GatewayAddresses, m.fallbackAddresses)
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	m.dataLinks = newDataLinkSet(ctx, d)
+	defer m.dataLinks.tasks.Wait()
+	defer m.dataLinks.closeLinks()
 	defer m.sessions.Wait()
 	defer cancel()
 	timer := time.NewTimer(0)
@@ -97,6 +101,7 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 // it admits the new one, so the peer stays online.
 func (m *linkManager) restartSessions(ctx context.Context) {
 	m.daemon.uplink.Store(link.NewUplink(m.daemon.settings.Load().UplinkBytesPerSecond))
+	m.dataLinks.closeLinks()
 	for address, g := range m.gateways {
 		if previous := g.session; previous != nil {
 			if !g.isLinked() {
@@ -157,7 +162,7 @@ func (m *linkManager) scheduleRetry(g *gateway, cause error) {
 	*g = gateway{failureCount: g.failureCount, retryTime: time.Now().Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
 }
 
-// updateLinks walks the gateways in order of preference until linkCount are linked, and closes the other links.
+// updateLinks walks the gateways in order of preference until homeLinkCount are linked, and closes the other links.
 func (m *linkManager) updateLinks(ctx context.Context) {
 	m.wakeTime = time.Time{}
 	stored := m.daemon.enrollment.Load()
@@ -172,7 +177,7 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 			}
 		}
 	}
-	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), m.daemon.linkCount)
+	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), homeLinkCount)
 	// An unlisted address may be an alias of a listed one, so it is used only as the sole link.
 	for address, g := range m.gateways {
 		if g.isLinked() {
@@ -228,7 +233,7 @@ func (m *linkManager) connect(ctx context.Context, address string) bool {
 
 func (m *linkManager) startSession(ctx context.Context, address string) *session {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &session{daemon: m.daemon, address: address, startTime: time.Now(), cancel: cancel, changed: m.changed}
+	s := &session{daemon: m.daemon, dataLinks: m.dataLinks, address: address, startTime: time.Now(), cancel: cancel, changed: m.changed}
 	s.heartbeatInterval.Store(int64(m.heartbeatInterval))
 	m.sessions.Go(func() {
 		defer cancel()

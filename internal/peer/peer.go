@@ -42,10 +42,6 @@ type Config struct {
 	SharedProcess bool
 	// SendDelay is link.Options.SendDelay for the links to gateways.
 	SendDelay time.Duration
-	// LinkCount is the number of gateways to link to. Values below 2 mean 2. Linking to all of six gateways gains 12 to
-	// 37% of read throughput, but then every gateway holds every peer. Raise it for a few gateways whose CPU is the limit.
-	// See journal/gateway-topology.md.
-	LinkCount int
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
 	IgnoresDiskSize bool
 }
@@ -60,7 +56,6 @@ type daemon struct {
 	uplink        atomic.Pointer[link.Uplink]
 	bootID        uint64
 	sendDelay     time.Duration
-	linkCount     int
 	startTime     time.Time
 	releaser      releaser
 	stop          context.CancelCauseFunc
@@ -105,7 +100,6 @@ func runDaemon(ctx context.Context, config Config) error {
 		bootID:         rand.Uint64(),
 		startTime:      time.Now(),
 		sendDelay:      config.SendDelay,
-		linkCount:      max(config.LinkCount, minLinkCount),
 		saveWakeup:     make(chan struct{}, 1),
 		specWakeup:     make(chan struct{}, 1),
 		activityWakeup: make(chan struct{}, 1),

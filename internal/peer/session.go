@@ -18,6 +18,7 @@ const connectTimeout = 10 * time.Second
 // session is one attempt to connect to a gateway, and the link that results.
 type session struct {
 	daemon    *daemon
+	dataLinks *dataLinkSet
 	address   string
 	startTime time.Time
 	cancel    context.CancelFunc
@@ -35,6 +36,7 @@ func (s *session) run(ctx context.Context) error {
 	idleTimer := time.NewTimer(0)
 	defer idleTimer.Stop()
 	mux := d.newMux()
+	wire.DialGateway.Handle(mux, s.dataLinks.handleDial)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
@@ -42,14 +44,7 @@ func (s *session) run(ctx context.Context) error {
 	})
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := link.Dial(connectCtx, s.address, d.enrollment.Load().newTLSConfig(), link.Options{
-		Handler:               mux,
-		MaxConcurrentRequests: maxRequestsPerLink,
-		MaxRequestBytes:       maxRequestBytesPerLink,
-		Uplink:                d.uplink.Load(),
-		SendDelay:             d.sendDelay,
-		DialSocket:            dialGateway,
-	})
+	conn, err := d.dialLink(connectCtx, s.address, mux)
 	if err != nil {
 		return err
 	}
@@ -69,6 +64,18 @@ func (s *session) run(ctx context.Context) error {
 		renewal.Go(func() { d.renewCertificate(ctx, conn) })
 	}
 	return s.watchLink(ctx, conn, idleTimer)
+}
+
+// dialLink opens a home link or a data link.
+func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*link.Conn, error) {
+	return link.Dial(ctx, address, d.enrollment.Load().newTLSConfig(), link.Options{
+		Handler:               mux,
+		MaxConcurrentRequests: maxRequestsPerLink,
+		MaxRequestBytes:       maxRequestBytesPerLink,
+		Uplink:                d.uplink.Load(),
+		SendDelay:             d.sendDelay,
+		DialSocket:            dialWithoutKeepalive,
+	})
 }
 
 func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloResponse, error) {

@@ -1,6 +1,9 @@
 package presence
 
-import "github.com/selwyn-commons/holdfast/internal/link"
+import (
+	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/link"
+)
 
 // minPartitionedGateways is the number of gateways from which partitioned caches save more than their extra hop costs.
 const minPartitionedGateways = 3
@@ -12,17 +15,17 @@ func (v *View) GetOwnerGateway(key uint64) link.Caller {
 	if len(gateways) < minPartitionedGateways {
 		return nil
 	}
-	var owner *gateway
+	var best *gateway
 	for _, candidate := range gateways {
 		if candidate.address != v.localAddress && !candidate.monitor.IsResponsive() {
 			continue
 		}
-		if owner == nil || computeScore(key, candidate.addressHash) > computeScore(key, owner.addressHash) {
-			owner = candidate
+		if best == nil || owner.ComputeScore(key, candidate.id) > owner.ComputeScore(key, best.id) {
+			best = candidate
 		}
 	}
-	if owner == nil || owner.address == v.localAddress {
+	if best == nil || best.address == v.localAddress {
 		return nil
 	}
-	return link.CallerFunc(owner.monitor.CallUntilStall)
+	return link.CallerFunc(best.monitor.CallUntilStall)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
 )
@@ -23,6 +25,41 @@ const maxInterruptions = 3
 //
 // A call starts again when its route stalls (see RouteMonitor), so it may reach the peer more than once.
 func (v *View) Route(peerID uint64) link.Caller { return peerCaller{view: v, peerID: peerID} }
+
+// RouteThroughAllRelays returns a caller that sends each request through all of the peer's other gateways at once, and
+// returns the first result that is not CodeUnavailable. It is for small requests that must not wait for stall detection.
+func (v *View) RouteThroughAllRelays(peerID uint64) link.Caller {
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		type result struct {
+			response link.Response
+			err      error
+		}
+		request.Target = peerID
+		routes, _ := v.appendRelayedRoutes(nil, peerID)
+		results := make(chan result, len(routes))
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for _, route := range routes {
+			calls.Go(func() {
+				response, err := route.relay.caller.Call(ctx, request)
+				results <- result{response, err}
+			})
+		}
+		last := result{err: newNoLinkError(peerID)}
+		for range routes {
+			if last = <-results; link.GetCode(last.err) != link.CodeUnavailable {
+				break
+			}
+		}
+		return last.response, last.err
+	})
+}
+
+func newNoLinkError(peerID uint64) error {
+	return link.Errorf(link.CodeUnavailable, "peer %016x has no link to a gateway", peerID)
+}
 
 type peerCaller struct {
 	view   *View
@@ -98,7 +135,7 @@ func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) 
 		lastError = err
 	}
 	if lastError == nil {
-		lastError = link.Errorf(link.CodeUnavailable, "peer %016x has no link to a gateway", c.peerID)
+		lastError = newNoLinkError(c.peerID)
 	}
 	return link.Response{}, lastError
 }
@@ -142,5 +179,5 @@ func (m *RouteMonitor) isPreferredTo(other *RouteMonitor) bool {
 	if isResponsive := m.isResponsive(); isResponsive != other.isResponsive() {
 		return isResponsive
 	}
-	return computeScore(m.peerID, m.relay.addressHash) > computeScore(m.peerID, other.relay.addressHash)
+	return owner.ComputeScore(m.peerID, m.relay.id) > owner.ComputeScore(m.peerID, other.relay.id)
 }

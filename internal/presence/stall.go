@@ -34,6 +34,8 @@ type RouteMonitor struct {
 	relay     *gateway
 	caller    link.Caller
 	isStalled atomic.Bool
+	// onStall, which may be nil, runs after the calls are interrupted.
+	onStall func()
 
 	// mutex guards the remaining fields.
 	mutex           sync.Mutex
@@ -48,9 +50,9 @@ type RouteMonitor struct {
 }
 
 // NewDirectRoute returns the route over the local gateway's link to a peer. caller must accept requests whose Target
-// is peerID, and answer wire.Probe once the link delivers bytes.
-func (v *View) NewDirectRoute(peerID uint64, caller link.Caller) *RouteMonitor {
-	return &RouteMonitor{view: v, peerID: peerID, caller: caller}
+// is peerID, and answer wire.Probe once the link delivers bytes. onStall, which may be nil, runs when the route stalls.
+func (v *View) NewDirectRoute(peerID uint64, caller link.Caller, onStall func()) *RouteMonitor {
+	return &RouteMonitor{view: v, peerID: peerID, caller: caller, onStall: onStall}
 }
 
 // getOrCreateRelayedRoute is for a link that is not in the view. Such a route is kept only while it is stalled.
@@ -108,12 +110,16 @@ func (m *RouteMonitor) checkRoute() {
 	defer probe.Wait()
 	probe.Go(func() {
 		defer cancel()
-		_ = m.sendProbe(ctx) // A route that fails its probe also fails its calls, so they need no interruption.
+		// A route that fails its probe also fails its calls, so they need no interruption.
+		_, _ = m.caller.Call(ctx, link.Request{Method: wire.Probe.ID, Target: m.peerID})
 	})
 	for syncutil.Sleep(ctx, routeCheckInterval) {
 		start := time.Now()
 		if m.hasCalls() && m.probeAlternatives(ctx) && syncutil.Sleep(ctx, time.Since(start)+stallMargin) {
 			m.interruptCalls()
+			if m.onStall != nil {
+				m.onStall()
+			}
 		}
 	}
 }
@@ -165,9 +171,11 @@ func (m *RouteMonitor) interruptCalls() {
 	}
 }
 
-func (m *RouteMonitor) sendProbe(ctx context.Context) error {
-	_, err := m.caller.Call(ctx, link.Request{Method: wire.Probe.ID, Target: m.peerID})
-	return err
+// completeRoundTrip returns whether the peer itself answers an empty request. A gateway answers wire.Probe at once for a
+// link that is sending, which would hide the round trip and the modem's queue that all of the peer's routes share.
+func (m *RouteMonitor) completeRoundTrip(ctx context.Context) bool {
+	_, err := m.caller.Call(ctx, link.Request{Method: wire.Locate.ID, Target: m.peerID})
+	return link.GetCode(err) != link.CodeUnavailable
 }
 
 // probeAlternatives returns true as soon as another route to the peer answers a probe.
@@ -182,7 +190,7 @@ func (m *RouteMonitor) probeAlternatives(ctx context.Context) bool {
 	var probes sync.WaitGroup
 	for _, alternative := range slices.DeleteFunc(routes, func(other *RouteMonitor) bool { return other.relay == m.relay }) {
 		probes.Go(func() {
-			if alternative.sendProbe(ctx) == nil {
+			if alternative.completeRoundTrip(ctx) {
 				hasAnswer.Store(true)
 				cancel()
 			}

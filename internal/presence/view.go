@@ -86,14 +86,14 @@ func NewView(pool *link.Pool, onChange func(peerID uint64)) *View {
 type DirectRouteFunc func(peerID uint64) (route *RouteMonitor, isOverdue bool)
 
 // NewGatewayView returns the view of the gateway at localAddress. It watches that gateway through localCaller, and
-// calls that gateway's own peers through getDirectRoute.
-func NewGatewayView(pool *link.Pool, localAddress string, localCaller link.Caller, getDirectRoute DirectRouteFunc) *View {
+// calls that gateway's own peers through getDirectRoute. onChange is as in NewView.
+func NewGatewayView(pool *link.Pool, localAddress string, localCaller link.Caller, getDirectRoute DirectRouteFunc, onChange func(peerID uint64)) *View {
 	view := newView(func(address string) link.Caller {
 		if address == localAddress {
 			return localCaller
 		}
 		return pool.Get(address)
-	}, nil)
+	}, onChange)
 	view.localAddress, view.getDirectRoute = localAddress, getDirectRoute
 	return view
 }

@@ -8,6 +8,7 @@ import (
 	"go.uber.org/goleak"
 	"pgregory.net/rapid"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func newUnwatchedView(addresses []string, onChange func(uint64)) (*View, []*gate
 	view := newView(nil, onChange)
 	var gateways []*gateway
 	for _, address := range addresses {
-		gateways = append(gateways, &gateway{address: address, addressHash: hashAddress(address), peerIDs: map[uint64]struct{}{}})
+		gateways = append(gateways, &gateway{address: address, id: owner.ComputeGatewayID(address), peerIDs: map[uint64]struct{}{}})
 	}
 	view.gateways.Store(&gateways)
 	return view, gateways

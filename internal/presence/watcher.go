@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -34,8 +35,10 @@ const (
 
 // gateway is one watched gateway.
 type gateway struct {
-	address     string
-	addressHash uint64
+	address string
+	id      owner.GatewayID
+	// caller bypasses monitor, which probes for as long as a call is open.
+	caller      link.Caller
 	monitor     *liveness.Monitor
 	observation atomic.Uint32
 	peerIDs     map[uint64]struct{}
@@ -57,19 +60,19 @@ func (v *View) startWatcher(address string) *gateway {
 	ctx, cancel := context.WithCancel(context.Background())
 	caller := v.getCaller(address)
 	g := &gateway{
-		address:     address,
-		addressHash: hashAddress(address),
-		monitor:     liveness.NewMonitor(caller),
-		peerIDs:     make(map[uint64]struct{}),
-		cancel:      cancel,
-		done:        make(chan struct{}),
+		address: address,
+		id:      owner.ComputeGatewayID(address),
+		caller:  caller,
+		monitor: liveness.NewMonitor(caller),
+		peerIDs: make(map[uint64]struct{}),
+		cancel:  cancel,
+		done:    make(chan struct{}),
 	}
-	go v.watchGateway(ctx, g, caller)
+	go v.watchGateway(ctx, g)
 	return g
 }
 
-// watchGateway bypasses the monitor, which would otherwise probe for as long as a long poll is open.
-func (v *View) watchGateway(ctx context.Context, g *gateway, caller link.Caller) {
+func (v *View) watchGateway(ctx context.Context, g *gateway) {
 	defer close(g.done)
 	request := &wire.WatchPresenceRequest{}
 	for {
@@ -79,7 +82,7 @@ func (v *View) watchGateway(ctx context.Context, g *gateway, caller link.Caller)
 			timeout = max(timeout, snapshotTimeout)
 		}
 		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		response, err := wire.WatchPresence.Call(callCtx, caller, request)
+		response, err := wire.WatchPresence.Call(callCtx, g.caller, request)
 		cancel()
 		if err == nil {
 			next := observationUnsettled
