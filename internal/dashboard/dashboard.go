@@ -54,13 +54,17 @@ type Dashboard struct {
 	samples  sampleLog
 	snapshot cache[*snapshot]
 	history  cache[*history]
+	// metricsSnapshot lacks the reads of peers, whose cost at each scrape would be gateways times peers.
+	metricsSnapshot cache[*snapshot]
 }
 
 // New returns a Dashboard. The caller must call Run.
 func New(config Config) *Dashboard {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	d := &Dashboard{config: config}
-	d.snapshot.load, d.history.load = d.loadSnapshot, d.loadHistory
+	d.history.load = d.loadHistory
+	d.snapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, true) }
+	d.metricsSnapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, false) }
 	if err := d.samples.loadFile(config.SamplesPath); err != nil {
 		config.Logger.Warn("dashboard samples start empty", "path", config.SamplesPath, "error", err)
 	}
@@ -79,6 +83,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		d.snapshot.evictIfIdle()
+		d.metricsSnapshot.evictIfIdle()
 		d.history.evictIfIdle()
 		directory := d.config.Cluster.GetDirectory()
 		if directory == nil || time.Since(lastSample).Seconds()*max(1, directory.GetClock().GetScale()) < sampleInterval.Seconds() {

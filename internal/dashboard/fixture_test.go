@@ -133,6 +133,7 @@ func (c *mockCluster) generateHistory(t testing.TB, random *rand.Rand, minuteCou
 
 func (c *mockCluster) expireCaches() {
 	c.dashboard.snapshot.expiryTime, c.dashboard.history.expiryTime = time.Time{}, time.Time{}
+	c.dashboard.metricsSnapshot.expiryTime = time.Time{}
 }
 
 func (c *mockCluster) sendRequest(path, authorization string) *httptest.ResponseRecorder {

@@ -28,7 +28,7 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	current, err := d.snapshot.getValue(ctx)
+	current, err := d.metricsSnapshot.getValue(ctx)
 	if err != nil {
 		return
 	}

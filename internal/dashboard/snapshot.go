@@ -45,7 +45,7 @@ type snapshot struct {
 	orders sync.Map
 }
 
-func (d *Dashboard) loadSnapshot(ctx context.Context, _ *snapshot) (*snapshot, error) {
+func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snapshot, error) {
 	directory := d.config.Cluster.GetDirectory()
 	if directory == nil {
 		return nil, errNoDirectory
@@ -54,9 +54,13 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, _ *snapshot) (*snapshot, e
 	var shards []*wire.ShardUsage
 	var shardErrors []error
 	group.Go(func() { shards, shardErrors = d.fetchShards(ctx, directory, false) })
-	reads := make([]*wire.PeerReads, len(directory.GatewayAddresses))
+	var addresses []string
+	if includesReads {
+		addresses = directory.GetGatewayAddresses()
+	}
+	reads := make([]*wire.PeerReads, len(addresses))
 	readErrors := make([]error, len(reads))
-	for index, address := range directory.GatewayAddresses {
+	for index, address := range addresses {
 		group.Go(func() {
 			reads[index], readErrors[index] = call(ctx, wire.GetPeerReads, d.config.GetGateway(address), &wire.Empty{})
 		})
@@ -79,7 +83,7 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, _ *snapshot) (*snapshot, e
 	}
 	for index, err := range readErrors {
 		if err != nil {
-			s.overview.MissingGateways = append(s.overview.MissingGateways, directory.GatewayAddresses[index])
+			s.overview.MissingGateways = append(s.overview.MissingGateways, addresses[index])
 		}
 	}
 	s.addLoad(shards, reads)
