@@ -9,6 +9,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
+)
+
+const (
+	// A read that has an alternative checks its gateway after 1/checkBackoffDivisor of its age, within these limits.
+	checkInterval       = 150 * time.Millisecond
+	maxCheckInterval    = 600 * time.Millisecond
+	checkBackoffDivisor = 8
+	// A probe that is unanswered after comparisonDelay is compared with probes of maxComparedGateways alternatives. It has
+	// failed when it outlasts one of them by that one's duration and stallMargin.
+	comparisonDelay     = 100 * time.Millisecond
+	maxComparedGateways = 2
+	stallMargin         = 150 * time.Millisecond
 )
 
 // attempt is one request to one gateway.
@@ -16,67 +30,102 @@ import (
 // A gateway verifies a whole response before it sends the header, which takes minutes for a large file, so no fixed
 // timeout fits. A request that makes no progress is instead cancelled when its gateway fails to answer a probe.
 type attempt struct {
-	ctx         context.Context
-	client      *Client
-	gateway     string
-	hasProgress atomic.Bool
+	ctx     context.Context
+	client  *Client
+	gateway *gateway
+	kind    operationKind
+	// alternatives are the gateways to which a read can move without a delay.
+	alternatives []*gateway
+	hasProgress  atomic.Bool
 }
 
-func (c *Client) runAttempt(parent context.Context, gateway string, operation func(*attempt) error) error {
+func (a *attempt) runOperation(parent context.Context, operation func(*attempt) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
-	current := &attempt{ctx: ctx, client: c, gateway: gateway}
+	a.ctx = ctx
 	var monitor sync.WaitGroup
-	monitor.Go(func() { cancel(current.waitForFailure()) })
+	monitor.Go(func() { cancel(a.waitForFailure()) })
 	defer monitor.Wait()
 	defer cancel(nil)
-	err := operation(current)
+	err := operation(a)
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
 }
 
-// waitForFailure returns an error once the gateway is unresponsive, or nil when the attempt ends.
+// listUsableAlternatives returns at most maxComparedGateways.
+func (a *attempt) listUsableAlternatives() (usable []*gateway) {
+	for _, g := range a.alternatives {
+		if len(usable) == maxComparedGateways {
+			break
+		}
+		if !g.isAvoided() {
+			usable = append(usable, g)
+		}
+	}
+	return usable
+}
+
+// waitForFailure returns an error once the attempt must leave its gateway, or nil when the attempt ends.
 func (a *attempt) waitForFailure() error {
-	ticker := time.NewTicker(a.client.options.ProbeInterval)
-	defer ticker.Stop()
-	for {
+	for startedAt := time.Now(); ; {
+		interval := a.client.options.ProbeInterval
+		if len(a.alternatives) > 0 {
+			interval = min(max(time.Since(startedAt)/checkBackoffDivisor, checkInterval), maxCheckInterval, interval)
+		}
 		select {
 		case <-a.ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-time.After(interval):
 		}
-		if !a.hasProgress.Swap(false) && !a.probeGateway() && !a.hasProgress.Load() {
-			return fmt.Errorf("gateway %s stopped responding", a.gateway)
+		if err := a.checkGateway(); err != nil {
+			return err
 		}
 	}
 }
 
-// probeGateway reports whether the gateway sends any HTTP response.
-func (a *attempt) probeGateway() bool {
-	ctx, cancel := context.WithTimeout(a.ctx, a.client.options.ProbeInterval)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, a.gateway+"/healthz", nil)
-	if err != nil {
-		return false
+// checkGateway fails if the gateway reports that it is slow, or if it delivers nothing and does not answer a probe.
+func (a *attempt) checkGateway() error {
+	hadProgress, alternatives := a.hasProgress.Swap(false), a.listUsableAlternatives()
+	if hadProgress && len(alternatives) == 0 {
+		return nil
 	}
-	response, err := a.client.options.HTTPClient.Do(request)
-	if err != nil {
-		return false
+	own := a.client.getOrStartProbe(a.gateway)
+	switch isDone := a.waitForOwnProbe(own, alternatives); {
+	case a.ctx.Err() != nil:
+	case isDone && own.isSlow && len(alternatives) > 0:
+		return fmt.Errorf("gateway %s reports that it is slow", a.gateway)
+	case (!isDone || !own.hasResponse) && !a.hasProgress.Load():
+		return fmt.Errorf("gateway %s stopped responding", a.gateway)
 	}
-	_ = response.Body.Close()
-	return true
+	return nil
+}
+
+// waitForOwnProbe returns false once own is far behind a probe of an alternative. When the client's own link is slow or
+// down, all probes are late together, and it waits for the probe's timeout.
+func (a *attempt) waitForOwnProbe(own *probe, alternatives []*gateway) bool {
+	if waitForProbe(a.ctx, own, comparisonDelay-time.Since(own.startedAt)) {
+		return true
+	}
+	timeout := a.client.options.ProbeInterval
+	if first := waitForAnyResponse(a.ctx, append(a.client.startProbes(alternatives), own)); first != nil {
+		timeout = first.duration + stallMargin
+	}
+	return waitForProbe(a.ctx, own, timeout)
 }
 
 // send returns a 2xx response, or an *Error for any other status and for 202, which is no final result.
 // prepare may be nil.
 func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(a.ctx, method, a.gateway+path, nil)
+	request, err := http.NewRequestWithContext(a.ctx, method, a.gateway.url+path, nil)
 	if err != nil {
 		return nil, permanentError{err}
 	}
 	if token := a.client.options.Token; token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if a.kind == operationRoutedRead && len(a.listUsableAlternatives()) > 0 {
+		request.Header.Set(owner.RoutedHeader, "1")
 	}
 	if prepare != nil {
 		prepare(request)
@@ -85,6 +134,7 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if err != nil {
 		return nil, err
 	}
+	a.gateway.recordID(response)
 	// net/http follows a 301 or 302 with a GET, whose success says nothing about a change.
 	if final := response.Request; final != nil && final.Method != method {
 		_ = response.Body.Close()

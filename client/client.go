@@ -3,9 +3,9 @@
 // Content is addressed by its SHA-256 (Put, Get, Delete), or by a bucket and key that S3 clients share (PutObject,
 // GetObject, ListObjects). Hashes are verified in both directions.
 //
-// A Client spreads requests over its gateways. It retries on the next gateway after a connection failure, a 5xx
-// response, or a gateway that stops answering. Every operation is idempotent, but a retried overwrite or delete can
-// undo another client's concurrent write of that name.
+// A Client reads each block of a file from the gateway that owns it, and spreads other requests over its gateways. It
+// retries on the next gateway after a connection failure, a 5xx response, or a gateway that is slow or stops answering.
+// Every operation is idempotent, but a retried overwrite or delete can undo another client's concurrent write of that name.
 //
 // A Client is safe for concurrent use.
 package client
@@ -26,6 +26,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
 )
 
 const (
@@ -37,8 +39,6 @@ const (
 	maxIdleConnections   = 256
 	// maxJSONBytes fits a page of the longest keys and content types.
 	maxJSONBytes = 64 << 20
-	// avoidanceTime is how long operations start on other gateways after one did not respond.
-	avoidanceTime = 30 * time.Second
 )
 
 // Options configures a Client.
@@ -61,28 +61,42 @@ type Options struct {
 
 // Client reads and writes files through one or more gateways.
 type Client struct {
-	options   Options
-	nextIndex atomic.Uint64
-	createdAt time.Time
-	// avoidUntil has a duration since createdAt for each gateway.
-	avoidUntil []atomic.Int64
+	options    Options
+	gateways   []*gateway
+	nextIndex  atomic.Uint64
 	rangeSlots *semaphore.Weighted
+
+	// requestedBytes counts the reads until hasDiscoveredIDs is set.
+	requestedBytes   atomic.Int64
+	hasDiscoveredIDs atomic.Bool
+	popularBlocks    popularBlocks
 }
+
+// operationKind decides when an attempt may leave its gateway.
+type operationKind uint8
+
+const (
+	// operationWrite leaves only a gateway that fails a probe, because a repetition is expensive.
+	operationWrite operationKind = iota
+	// operationRead also leaves one that is slow.
+	operationRead
+	// operationRoutedRead also lets the gateway refuse the read.
+	operationRoutedRead
+)
 
 // New validates options and returns a Client. It makes no request.
 func New(options Options) (*Client, error) {
 	if len(options.Gateways) == 0 {
 		return nil, errors.New("no gateway URL is given; expected at least one")
 	}
-	gateways := make([]string, len(options.Gateways))
-	for index, gateway := range options.Gateways {
-		parsed, err := url.Parse(gateway)
+	gateways := make([]*gateway, len(options.Gateways))
+	for index, baseURL := range options.Gateways {
+		parsed, err := url.Parse(baseURL)
 		if err != nil || parsed.Host == "" || parsed.RawQuery != "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("gateway is %q; expected a URL such as http://127.0.0.1:7400", gateway)
+			return nil, fmt.Errorf("gateway is %q; expected a URL such as http://127.0.0.1:7400", baseURL)
 		}
-		gateways[index] = strings.TrimRight(gateway, "/")
+		gateways[index] = &gateway{url: strings.TrimRight(baseURL, "/")}
 	}
-	options.Gateways = gateways
 	if options.MaxAttempts <= 0 {
 		options.MaxAttempts = defaultRoundCount * len(gateways)
 	}
@@ -99,20 +113,29 @@ func New(options Options) (*Client, error) {
 			DisableCompression:    true,
 		}}
 	}
-	client := &Client{
-		options: options, createdAt: time.Now(), avoidUntil: make([]atomic.Int64, len(gateways)), rangeSlots: semaphore.NewWeighted(maxRangeCount),
-	}
+	client := &Client{options: options, gateways: gateways, rangeSlots: semaphore.NewWeighted(maxRangeCount)}
 	client.nextIndex.Store(rand.Uint64N(uint64(len(gateways))))
 	return client, nil
 }
 
-// Close closes idle connections. The Client stays usable.
-func (c *Client) Close() { c.options.HTTPClient.CloseIdleConnections() }
+// Close cancels the probes of gateways and closes idle connections. The Client stays usable.
+func (c *Client) Close() {
+	for _, g := range c.gateways {
+		g.stopProbe()
+	}
+	c.options.HTTPClient.CloseIdleConnections()
+}
 
-// retry calls operation once per attempt, each time with the next gateway, until it succeeds or fails permanently.
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
-	gateways := c.options.Gateways
-	firstIndex := c.chooseFirstIndex()
+	return c.retryInOrder(ctx, c.rotateGateways(), operationWrite, operation)
+}
+
+func (c *Client) retryRead(ctx context.Context, operation func(*attempt) error) error {
+	return c.retryInOrder(ctx, c.rotateGateways(), operationRead, operation)
+}
+
+// retryInOrder calls operation once per attempt, each time with the next gateway, until it succeeds or fails permanently.
+func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind operationKind, operation func(*attempt) error) error {
 	delay := c.options.RetryDelay
 	var lastErr error
 	var lastResponse *Error
@@ -129,8 +152,12 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			}
 			delay *= 2
 		}
-		index := (firstIndex + attemptIndex) % len(gateways)
-		lastErr = c.runAttempt(ctx, gateways[index], operation)
+		current := &attempt{client: c, gateway: gateways[attemptIndex%len(gateways)], kind: kind}
+		// Only the first round has alternatives, so that a wrong verdict on a gateway cannot fail the operation.
+		if roundLength := min(len(gateways), c.options.MaxAttempts); kind != operationWrite && attemptIndex < roundLength {
+			current.alternatives = gateways[attemptIndex+1 : roundLength]
+		}
+		lastErr = current.runOperation(ctx, operation)
 		if lastErr == nil {
 			return nil
 		}
@@ -140,13 +167,13 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		if permanent, ok := errors.AsType[permanentError](lastErr); ok {
 			return permanent.error
 		}
-		if response, ok := errors.AsType[*Error](lastErr); ok {
+		if response, ok := errors.AsType[*Error](lastErr); ok && response.Code != owner.CodeSlow {
 			if !errors.Is(response, ErrUnavailable) && !errors.Is(response, ErrDeletePending) {
 				return response
 			}
 			lastResponse = response
 		} else {
-			c.avoidUntil[index].Store(int64(time.Since(c.createdAt) + avoidanceTime))
+			current.gateway.startAvoidance()
 		}
 	}
 	// A gateway's own explanation is more useful than another gateway's connection error.
@@ -156,20 +183,9 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	return fmt.Errorf("%w: %w", ErrUnavailable, lastErr)
 }
 
-// chooseFirstIndex rotates through the gateways, and skips those that failed recently unless all did.
-func (c *Client) chooseFirstIndex() int {
-	now, sequence, gatewayCount := time.Since(c.createdAt), c.nextIndex.Add(1), uint64(len(c.options.Gateways))
-	for offset := range gatewayCount {
-		if index := (sequence + offset) % gatewayCount; time.Duration(c.avoidUntil[index].Load()) <= now {
-			return int(index)
-		}
-	}
-	return int(sequence % gatewayCount)
-}
-
 // getJSON decodes the response to a GET of path into result.
 func (c *Client) getJSON(ctx context.Context, path string, result any) error {
-	return c.callJSON(ctx, http.MethodGet, path, result)
+	return c.retryRead(ctx, func(attempt *attempt) error { return attempt.exchangeJSON(http.MethodGet, path, result, nil) })
 }
 
 // callJSON sends a request without a body, and decodes the response into result unless that is nil.

@@ -51,7 +51,7 @@ func TestOperationsAvoidFailedGateway(t *testing.T) {
 	for range 8 {
 		callers.Go(func() {
 			for range 10_000 {
-				if client.chooseFirstIndex() == 0 {
+				if client.rotateGateways()[0] == client.gateways[0] {
 					t.Error("a concurrent caller chose the failed gateway")
 					return
 				}

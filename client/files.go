@@ -115,12 +115,13 @@ func (c *Client) PutBytes(ctx context.Context, content []byte) (PutResult, error
 	return c.Put(ctx, bytes.NewReader(content), int64(len(content)))
 }
 
-// Get writes a file to destination, verifies its hash, and returns the number of bytes written. An interrupted
-// transfer resumes on the next gateway. After an error, the caller must discard what was written.
+// Get writes a file to destination, verifies its hash, and returns the number of bytes written. A large file is read as
+// concurrent ranges. An interrupted one resumes on the next gateway. After an error, the caller must discard what was written.
 func (c *Client) Get(ctx context.Context, hash string, destination io.Writer) (int64, error) {
 	digest := sha256.New()
-	size, err := c.download(ctx, hash, 0, -1, io.MultiWriter(digest, destination))
-	if err != nil {
+	size, err := c.download(ctx, hash, 0, math.MaxInt64, io.MultiWriter(digest, destination))
+	// An empty file has no range.
+	if response, ok := errors.AsType[*Error](err); err != nil && (!ok || response.StatusCode != http.StatusRequestedRangeNotSatisfiable) {
 		return size, err
 	}
 	return size, verifyDigest(digest, hash)
@@ -135,38 +136,6 @@ func (c *Client) GetRange(ctx context.Context, hash string, offset, length int64
 	return c.download(ctx, hash, offset, length, destination)
 }
 
-// download copies a byte range to destination. A length of -1 means the rest of the file.
-func (c *Client) download(ctx context.Context, hash string, offset, length int64, destination io.Writer) (int64, error) {
-	path, err := makeFilePath(hash)
-	if err != nil {
-		return 0, err
-	}
-	var writtenBytes int64
-	err = c.retry(ctx, func(attempt *attempt) error {
-		start := offset + writtenBytes
-		isRange := start > 0 || length >= 0
-		response, err := attempt.send(http.MethodGet, path, func(request *http.Request) {
-			if length >= 0 {
-				request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, offset+length-1))
-			} else if isRange {
-				request.Header.Set("Range", fmt.Sprintf("bytes=%d-", start))
-			}
-		})
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		contentRange := response.Header.Get("Content-Range")
-		if isRange && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", start)) {
-			return fmt.Errorf("gateway %s sent Content-Range %q; expected a range from offset %d", attempt.gateway, contentRange, start)
-		}
-		count, err := io.Copy(destinationWriter{destination}, attempt.trackReader(response.Body))
-		writtenBytes += count
-		return err
-	})
-	return writtenBytes, err
-}
-
 // Stat returns a file's size without transferring it.
 func (c *Client) Stat(ctx context.Context, hash string) (File, error) {
 	path, err := makeFilePath(hash)
@@ -174,7 +143,7 @@ func (c *Client) Stat(ctx context.Context, hash string) (File, error) {
 		return File{}, err
 	}
 	var file File
-	err = c.retry(ctx, func(attempt *attempt) error {
+	err = c.retryRead(ctx, func(attempt *attempt) error {
 		response, err := attempt.send(http.MethodHead, path, nil)
 		if err != nil {
 			return err
@@ -195,11 +164,21 @@ func (c *Client) Delete(ctx context.Context, hash string) error {
 	return c.callJSON(ctx, http.MethodDelete, path, nil)
 }
 
-func makeFilePath(hash string) (string, error) {
-	if decoded, err := hex.DecodeString(hash); err != nil || len(decoded) != sha256.Size {
-		return "", fmt.Errorf("%w: %q; expected 64 hexadecimal digits", ErrInvalidHash, hash)
+func parseHash(hash string) ([sha256.Size]byte, error) {
+	decoded, err := hex.DecodeString(hash)
+	if err != nil || len(decoded) != sha256.Size {
+		return [sha256.Size]byte{}, fmt.Errorf("%w: %q; expected 64 hexadecimal digits", ErrInvalidHash, hash)
 	}
-	return filesPath + "/" + strings.ToLower(hash), nil
+	return [sha256.Size]byte(decoded), nil
+}
+
+func formatFilePath(digest [sha256.Size]byte) string {
+	return filesPath + "/" + hex.EncodeToString(digest[:])
+}
+
+func makeFilePath(hash string) (string, error) {
+	digest, err := parseHash(hash)
+	return formatFilePath(digest), err
 }
 
 func newSizeError(size int64) error { return fmt.Errorf("size is %d; expected at least 0", size) }

@@ -89,7 +89,8 @@ func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, 
 	}
 	if size >= minAttachBytes && !options.AlwaysSend {
 		// One attempt is enough: after any failure, the upload succeeds or reports the cause.
-		if c.runAttempt(ctx, c.options.Gateways[c.chooseFirstIndex()], makeAttachment(name, body.hash, options, &object)) == nil {
+		first := &attempt{client: c, gateway: c.rotateGateways()[0]}
+		if first.runOperation(ctx, makeAttachment(name, body.hash, options, &object)) == nil {
 			return object, nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpapi"
@@ -33,6 +34,7 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isReady.Load, Metrics: metrics,
 		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
+		GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress),
 	}))
 }
 

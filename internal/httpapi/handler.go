@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httperror"
@@ -32,6 +33,10 @@ type Config struct {
 	Keyring *auth.Keyring
 	// IsReady decides the answer of /healthz.
 	IsReady func() bool
+	// IsSlow, which may be nil, reports whether clients and load balancers should use other gateways.
+	IsSlow func() bool
+	// GatewayID is sent with every response, so that clients can find the owners of blocks.
+	GatewayID owner.GatewayID
 	// Metrics receives the handler's metrics, and is what /metrics serves.
 	Metrics *prometheus.Registry
 	// MaxFileBytes is the largest upload.
@@ -94,6 +99,8 @@ type Handler struct {
 	unroutedMetrics   *operationMetrics
 	metricsHandler    http.Handler
 	cacheControl      []string
+	gatewayIDValue    []string
+	blockLimiter      blockLimiter
 	redactor          httperror.Redactor
 }
 
@@ -102,6 +109,7 @@ func NewHandler(config Config) *Handler {
 	config.StallTimeout = cmp.Or(config.StallTimeout, httpbody.DefaultStallTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
+	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
 	filePermission := permissionRead
 	if config.PublicRead {
 		filePermission, h.cacheControl = permissionNone, []string{"public, max-age=3600, immutable"}
@@ -112,7 +120,7 @@ func NewHandler(config Config) *Handler {
 		return &operation{permission: permission, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: permission != permissionWrite}
 	}
 	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
-		get: define("read", filePermission, h.serveRead), delete: define("delete", permissionWrite, h.serveDelete)}
+		get: define("read", filePermission, h.serveRoutedRead), delete: define("delete", permissionWrite, h.serveDelete)}
 	h.subresourceRoutes = map[string]*route{}
 	addSubresource := func(name string, get *operation) {
 		h.subresourceRoutes[name] = &route{hasHash: true, allow: "GET, HEAD", get: get}
@@ -144,6 +152,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// No cache may store a response, unless its operation replaces Cache-Control.
 	header := writer.Header()
 	header["X-Request-Id"], header["Cache-Control"] = []string{current.requestID}, noStoreValue
+	header[owner.GatewayHeader] = h.gatewayIDValue
 	if request.ContentLength != 0 {
 		httpbody.LimitUnreadBody(writer, request, h.config.StallTimeout)
 	}

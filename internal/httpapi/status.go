@@ -49,5 +49,8 @@ func (h *Handler) serveHealth(current exchange) (int, error) {
 	if !h.config.IsReady() {
 		return 0, newError(http.StatusServiceUnavailable, "unavailable", "the gateway is waiting for the cluster's directory or for peers to connect")
 	}
+	if h.isSlow() {
+		return 0, newSlowError(http.StatusServiceUnavailable)
+	}
 	return h.writeJSON(current, http.StatusOK, map[string]string{"status": "ready"}), nil
 }
