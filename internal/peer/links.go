@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
@@ -58,7 +57,6 @@ type linkManager struct {
 // maintainLinks returns when ctx ends or the peer is refused permanently.
 func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitation) error {
 	stored := d.enrollment.Load()
-	d.uplink.Store(link.NewUplink(d.settings.Load().UplinkBytesPerSecond))
 	m := &linkManager{
 		daemon:            d,
 		gateways:          map[string]*gateway{},
@@ -100,7 +98,6 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 // restartSessions replaces every link, because a link's spec and rate are fixed. The gateway closes the old link when
 // it admits the new one, so the peer stays online.
 func (m *linkManager) restartSessions(ctx context.Context) {
-	m.daemon.uplink.Store(link.NewUplink(m.daemon.settings.Load().UplinkBytesPerSecond))
 	m.dataLinks.closeLinks()
 	for address, g := range m.gateways {
 		if previous := g.session; previous != nil {
