@@ -33,7 +33,7 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		return link.Options{}, err
 	}
 	if principal.Role == identity.RoleServer {
-		return link.Options{Handler: link.CallerFunc(h.serveServer), IdleTimeout: serverIdleTimeout}, nil
+		return link.Options{Handler: &serverHandler{hub: h}, IdleTimeout: serverIdleTimeout}, nil
 	}
 	if h.pendingCount.Load() >= maxPendingConnections {
 		return link.Options{}, link.Errorf(link.CodeOverloaded,
@@ -55,21 +55,6 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		options.MaxMessageSize = maxPeerMessageSize
 	}
 	return options, nil
-}
-
-// serveServer serves a request of a gateway, a coordinator or an operator.
-func (h *Hub) serveServer(ctx context.Context, request link.Request) (link.Response, error) {
-	switch {
-	case request.Target != 0:
-		return h.forwardRequest(ctx, request)
-	case request.Method == wire.Probe.ID:
-		return link.Response{}, nil
-	case request.Method == wire.WatchPresence.ID, request.Method == wire.GetLastSeen.ID:
-		return h.serverMux.Call(ctx, request)
-	}
-	response, err := h.config.ServerMux.Call(ctx, request)
-	h.metrics.servedBytes.Add(float64(len(request.Payload) + len(response.Payload)))
-	return response, err
 }
 
 // peerHandler serves one connection of a peer, or of a client without a certificate.

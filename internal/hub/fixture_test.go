@@ -46,6 +46,8 @@ type testGateway struct {
 	*Hub
 	proxy *livenesstest.Proxy
 	stop  func()
+	// network carries the connections that the gateway dials.
+	network *delayNetwork
 }
 
 func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duration) *testCluster {
@@ -63,7 +65,7 @@ func startClusterOn(t testing.TB, network livenesstest.Network, gatewayCount int
 	}
 	c.pool = livenesstest.NewPoolOn(t, network, c.authority)
 	for range gatewayCount {
-		g := &testGateway{proxy: livenesstest.NewProxyOn(t, network)}
+		g := &testGateway{proxy: livenesstest.NewProxyOn(t, network), network: &delayNetwork{Network: network}}
 		c.gateways = append(c.gateways, g)
 		c.directory.GatewayAddresses = append(c.directory.GatewayAddresses, g.proxy.GetAddress())
 	}
@@ -88,7 +90,7 @@ func (c *testCluster) startGateway(g *testGateway) {
 func (c *testCluster) serveGateway(g *testGateway) {
 	g.Hub = New(Config{
 		Authority:        c.authority,
-		Pool:             livenesstest.NewPoolOn(c.t, c.network, c.authority),
+		Pool:             livenesstest.NewPoolOn(c.t, g.network, c.authority),
 		AdvertiseAddress: g.proxy.GetAddress(),
 		Logger:           slog.New(slog.DiscardHandler),
 	})

@@ -125,6 +125,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
+	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx) })
 
 	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
 

@@ -29,5 +29,11 @@ func (h *Hub) RegisterMetrics(registry prometheus.Registerer) {
 			h.dataLinks.mutex.Lock()
 			defer h.dataLinks.mutex.Unlock()
 			return float64(h.dataLinks.linkCount)
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "holdfast_gateway_slow", Help: "1 while this gateway is much slower than the others."}, func() float64 {
+			if h.view.IsSlow() {
+				return 1
+			}
+			return 0
 		}))
 }

@@ -33,8 +33,19 @@ func newPeerConn(conn *link.Conn, principal identity.Principal, bootID uint64, s
 // Route returns a caller for the peer; see presence.View.Route. A peer that reports that it is not serving is still called.
 func (h *Hub) Route(peerID uint64) link.Caller { return h.view.Route(peerID) }
 
-// GetOwnerGateway returns the responsive gateway that ranks first for key, or nil if that is this one.
-func (h *Hub) GetOwnerGateway(key uint64) link.Caller { return h.view.GetOwnerGateway(key) }
+// GetOwnerGateway returns the usable gateway that ranks first for key, or nil if that is this one; see
+// presence.View.GetOwnerGateway.
+func (h *Hub) GetOwnerGateway(key uint64) link.Caller {
+	h.view.RecordActivity()
+	return h.view.GetOwnerGateway(key)
+}
+
+// IsSlow returns whether this gateway's network or CPU delays it much more than the other gateways. It is never true
+// for all of them. The gateway measures that only for some seconds after a call of IsSlow or GetOwnerGateway.
+func (h *Hub) IsSlow() bool {
+	h.view.RecordActivity()
+	return h.view.IsSlow()
+}
 
 func (h *Hub) getDirectRoute(peerID uint64) (route *presence.RouteMonitor, isOverdue bool) {
 	if s := h.getSession(peerID); s != nil {

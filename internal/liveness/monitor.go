@@ -72,6 +72,12 @@ func (m *Monitor) ReportFailure() {
 	syncutil.Notify(m.wake)
 }
 
+// ReportStall makes the server unresponsive until it answers a probe.
+func (m *Monitor) ReportStall() {
+	m.period.Load().end()
+	m.ReportFailure()
+}
+
 // IsResponsive returns false from a late or failed probe until the next answered one.
 func (m *Monitor) IsResponsive() bool { return m.period.Load().ctx.Err() == nil }
 

@@ -64,7 +64,7 @@ func (v *View) getOrCreateRelayedRoute(peerID uint64, relay *gateway) *RouteMoni
 }
 
 func (m *RouteMonitor) isResponsive() bool {
-	return !m.isStalled.Load() && (m.relay == nil || m.relay.monitor.IsResponsive())
+	return !m.isStalled.Load() && (m.relay == nil || m.relay.isUsable())
 }
 
 // beginCall returns the call's link.Request.Interrupt. endCall must follow.

@@ -55,6 +55,7 @@ type View struct {
 	onChange       func(peerID uint64)
 	localAddress   string
 	getDirectRoute DirectRouteFunc
+	load           loadMonitor
 	// ctx ends the probes of routes when the view is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -102,6 +103,7 @@ func newView(getCaller func(address string) link.Caller, onChange func(peerID ui
 	view := &View{getCaller: getCaller, onChange: onChange}
 	view.getDirectRoute = func(uint64) (*RouteMonitor, bool) { return nil, false }
 	view.ctx, view.cancel = context.WithCancel(context.Background())
+	view.load.wake = make(chan struct{}, 1)
 	view.gateways.Store(new([]*gateway))
 	return view
 }
@@ -139,6 +141,7 @@ func (v *View) replaceGateways(addresses []string) {
 		return
 	}
 	v.gateways.Store(&gateways)
+	v.selectNeighbours(gateways)
 	for _, removed := range previous {
 		if !slices.Contains(gateways, removed) {
 			removed.stopWatcher()

@@ -38,12 +38,15 @@ type gateway struct {
 	address string
 	id      owner.GatewayID
 	// caller bypasses monitor, which probes for as long as a call is open.
-	caller      link.Caller
-	monitor     *liveness.Monitor
-	observation atomic.Uint32
-	peerIDs     map[uint64]struct{}
-	cancel      context.CancelFunc
-	done        chan struct{}
+	caller       link.Caller
+	monitor      *liveness.Monitor
+	ownerMonitor *ownerMonitor
+	// minRoundTrip is the shortest call of wire.GetLoad, or 0 before the first.
+	minRoundTrip atomic.Int64
+	observation  atomic.Uint32
+	peerIDs      map[uint64]struct{}
+	cancel       context.CancelFunc
+	done         chan struct{}
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -68,6 +71,7 @@ func (v *View) startWatcher(address string) *gateway {
 		cancel:  cancel,
 		done:    make(chan struct{}),
 	}
+	g.ownerMonitor = &ownerMonitor{view: v, gateway: g, calls: map[*ownerCall]struct{}{}}
 	go v.watchGateway(ctx, g)
 	return g
 }
