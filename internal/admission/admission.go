@@ -50,7 +50,11 @@ type Queue struct {
 }
 
 // Ticket identifies one request. The zero value is ready, and the queue's mutex guards its fields.
-type Ticket struct{ waiter *waiter }
+type Ticket struct {
+	// IsExpedited makes the request wait as if Expedite had been called.
+	IsExpedited bool
+	waiter      *waiter
+}
 
 type waiter struct {
 	cost      int
@@ -89,7 +93,10 @@ func (q *Queue) Admit(ctx context.Context, ticket *Ticket, cost int, maxWait tim
 	}
 	w := &waiter{cost: cost, maxWait: maxWait, arrivedAt: time.Now(), timer: time.NewTimer(maxWait), result: make(chan error, 1)}
 	defer w.timer.Stop()
-	ticket.waiter, w.list, w.element = w, &q.ordinary, q.ordinary.PushBack(w)
+	if w.list = &q.ordinary; ticket.IsExpedited {
+		w.list = &q.expedited
+	}
+	ticket.waiter, w.element = w, w.list.PushBack(w)
 	q.mutex.Unlock()
 
 	select {

@@ -11,7 +11,7 @@ import (
 const (
 	// Buffers outside these sizes are ordinary allocations.
 	minPooledSize = 2<<10 + 1
-	maxPooledBits = 21
+	maxPooledBits = 23
 	// Each power of two has 1<<stepBits size classes, so at most a ninth of a buffer is unused.
 	stepBits = 3
 )

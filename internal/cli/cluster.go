@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,18 +18,18 @@ import (
 const maxLocalPeerCount = 9000
 
 type clusterUpFlags struct {
-	directory        string
-	peerCount        int
-	gatewayCount     int
-	coordinatorCount int
-	basePort         int
-	cacheBytes       cliutil.ByteSize
-	publicRead       bool
-	settings         *cliutil.SettingsFlags
+	directory                  string
+	peerCount                  int
+	gatewayCount               int
+	coordinatorCount           int
+	basePort                   int
+	cacheBytes, diskCacheBytes cliutil.ByteSize
+	publicRead                 bool
+	settings                   *cliutil.SettingsFlags
 }
 
 func newClusterCommand() *cobra.Command {
-	f := &clusterUpFlags{cacheBytes: gatewayd.DefaultCacheBytes}
+	f := &clusterUpFlags{cacheBytes: gatewayd.DefaultCacheBytes, diskCacheBytes: gatewayd.DefaultDiskCacheBytes}
 	up := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -44,7 +45,8 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&f.coordinatorCount, "coordinators", 1, "number of coordinators")
 	flags.IntVar(&f.basePort, "base-port", localcluster.DefaultBasePort, "first of the cluster's ports; 0 selects free ports")
-	flags.Var(&f.cacheBytes, "gateway-cache-bytes", "size of each gateway's content cache; 0 disables it")
+	flags.Var(&f.cacheBytes, "gateway-cache-bytes", "size of each gateway's cache in memory; 0 also disables the disk cache, unless its size is given")
+	flags.Var(&f.diskCacheBytes, "gateway-disk-cache-bytes", "size of each gateway's cache on disk; 0 disables it")
 	flags.BoolVar(&f.publicRead, "public-read", false, "allow file reads without a token")
 	f.settings = cliutil.AddSettingsFlags(flags, localcluster.NewDefaultSettings(1))
 	cliutil.RequireFlags(up, "directory")
@@ -83,6 +85,9 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 	options.PublicRead = f.publicRead
 	if options.GatewayCacheBytes = int64(f.cacheBytes); f.cacheBytes == 0 {
 		options.GatewayCacheBytes = -1
+	}
+	if options.GatewayDiskCacheBytes = 0; command.Flags().Changed("gateway-disk-cache-bytes") {
+		options.GatewayDiskCacheBytes = cmp.Or(int64(f.diskCacheBytes), localcluster.NoGatewayCache)
 	}
 	return options, f.settings.Apply(options.Settings)
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 )
 
 func newLinkCommand() *cobra.Command {
 	options := client.LinkOptions{Lifetime: client.DefaultLinkLifetime}
+	var isForPlayer bool
 	command := newClientCommand(&cobra.Command{
 		Use:   "link BUCKET/KEY",
 		Short: "Print a presigned URL for a browser",
@@ -29,9 +31,13 @@ func newLinkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if isForPlayer {
+			link.URL += "&" + httpheader.PlayerParameter + "=true"
+		}
 		return cliutil.PrintResult(command, link, link.URL+"\n")
 	}, completeName)
 	command.Flags().Var((*cliutil.Duration)(&options.Lifetime), "lifetime", "time until the link expires, at most 7d")
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "public URL of the S3 endpoint (default: the gateway's host and S3 port)")
+	command.Flags().BoolVar(&isForPlayer, "player", false, "make a link for a media player, which starts and seeks quickly")
 	return command
 }

@@ -147,7 +147,7 @@ func newCoordinatorCommand() *cobra.Command {
 
 func newGatewayCommand() *cobra.Command {
 	var server serverFlags
-	config := gatewayd.Config{CacheBytes: gatewayd.DefaultCacheBytes, MaxFileBytes: gatewayd.DefaultMaxFileBytes}
+	config := gatewayd.Config{CacheBytes: gatewayd.DefaultCacheBytes, DiskCacheBytes: gatewayd.DefaultDiskCacheBytes, MaxFileBytes: gatewayd.DefaultMaxFileBytes}
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves clients and connects peers",
@@ -157,6 +157,9 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			if config.CacheBytes == 0 && !command.Flags().Changed("disk-cache-bytes") {
+				config.DiskCacheBytes = 0
+			}
 			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
 				return gatewayd.Run(ctx, config)
@@ -169,8 +172,9 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.S3Address, "s3-address", "", "host:port of the S3 endpoint; without it, there is none")
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
-	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the content cache; 0 disables it")
-	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "with three or more gateways, cache each file on one, which the others ask before the peers")
+	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the cache in memory; 0 also disables the disk cache, unless its size is given")
+	flags.Var((*cliutil.ByteSize)(&config.DiskCacheBytes), "disk-cache-bytes", "size of the cache in the data directory; 0 disables it")
+	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "cache each block on one gateway, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
 	flags.DurationVar(&config.PeerSendDelay, "peer-send-delay", 0, "for tests: delay of everything that the gateway sends to peers")

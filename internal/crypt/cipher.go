@@ -105,3 +105,6 @@ func (c *FileCipher) isWholeChunks(firstChunk, length int64) bool {
 	remaining := c.size - firstChunk*ChunkSize
 	return length == remaining || length > 0 && length < remaining && length%ChunkSize == 0
 }
+
+// GetFileSize returns the size of the file's plaintext.
+func (c *FileCipher) GetFileSize() int64 { return c.size }

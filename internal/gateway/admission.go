@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/read"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // journal/overload.md has the measurements behind these values.
@@ -30,18 +32,33 @@ const (
 	maxUploadSlotTime       = time.Second
 	maxUploadWait           = 5 * time.Second
 	maxWaitingUploads       = 2048
+
+	// While the downlinks are not saturated, downlinkWindowBytes start in each downlinkCheckInterval. An upload costs
+	// the bytes that it sends to a target at once.
+	downlinkWindowBytes    = 8 << 20
+	downlinkCheckInterval  = 2 * time.Millisecond
+	saturatedCheckInterval = 50 * time.Millisecond
+	// An upload is refused before its body while earlyRefusalCount wait, and one timed out within earlyRefusalTime.
+	earlyRefusalCount = 16
+	earlyRefusalTime  = 2 * time.Second
 )
 
-// admissionControl delays and refuses uncached reads while the gateway is short of CPU, and uploads while too many run.
+var errDownlinksSaturated = errors.New("the downlinks of the peers are saturated")
+
+// admissionControl delays and refuses uncached reads while the gateway is short of CPU, and uploads while too many
+// run or their targets' downlinks are saturated.
 type admissionControl struct {
-	marker         *admission.Marker
-	reads, uploads *admission.Queue
+	marker                    *admission.Marker
+	reads, uploads, downlinks *admission.Queue
+	uploadShares              admission.Shares
+	// isRefusingEarly is renewed by each upload that times out in downlinks.
+	isRefusingEarly syncutil.Lease
 }
 
-func newAdmissionControl() (admissionControl, error) {
+func newAdmissionControl(waitForDownlinks func()) (*admissionControl, error) {
 	marker, err := admission.NewMarker()
 	if err != nil {
-		return admissionControl{}, err
+		return nil, err
 	}
 	reads := admission.NewQueue(admission.Config{
 		Window: max(windowPerProcessor*runtime.GOMAXPROCS(0), minWindow), MaxWaiting: maxWaitingReads, LIFODelay: lifoDelay,
@@ -50,25 +67,52 @@ func newAdmissionControl() (admissionControl, error) {
 	uploads := admission.NewQueue(admission.Config{
 		Window: max(uploadSlotsPerProcessor*runtime.GOMAXPROCS(0), minUploadSlots), MaxWaiting: maxWaitingUploads, LIFODelay: maxUploadWait / 2,
 	})
-	return admissionControl{marker: marker, reads: reads, uploads: uploads}, nil
+	downlinks := admission.NewQueue(admission.Config{
+		Window: downlinkWindowBytes, MaxWaiting: maxWaitingUploads, LIFODelay: maxUploadWait, AwaitMarker: waitForDownlinks,
+	})
+	return &admissionControl{marker: marker, reads: reads, uploads: uploads, downlinks: downlinks}, nil
 }
 
-// admitResponse returns when a response may be built. It waits for as long as a fetch could still meet the deadline.
-func (g *Gateway) admitResponse(ctx context.Context, shared *response) error {
-	// A long response is charged for the segments that it fetches at once. Its own window paces the others.
-	cost := int(1 + min(shared.key.length, segmentWindow*segmentBytes)/bytesPerCost)
-	kind, maxWait := "read", min(g.computeReadDeadline(shared.key.length)-min(g.scheduler.getTailLatency(), maxFetchAllowance), maxRequestDeadline)
-	if shared.key.origin == originGateway {
+// waitForDownlinks first gives the admitted uploads time to reach their targets.
+func (g *Gateway) waitForDownlinks() {
+	for interval := downlinkCheckInterval; syncutil.Sleep(g.ctx, interval) && g.health.AreDownlinksSaturated(); {
+		interval = saturatedCheckInterval
+	}
+}
+
+// checkUploadBacklog refuses an upload that would only wait until its timeout, unless its client sends little.
+func (g *Gateway) checkUploadBacklog(ctx context.Context, sizeHint int64) error {
+	a := g.admission
+	if a.isRefusingEarly.IsValid() && !a.uploadShares.AddDemand(admission.GetClientID(ctx), max(sizeHint, 0)) && a.downlinks.CountWaiting() >= earlyRefusalCount {
+		return fmt.Errorf("%w: %w", ErrOverloaded, errDownlinksSaturated)
+	}
+	return nil
+}
+
+// admitRead returns when a range may be loaded. It waits for as long as a fetch could still meet the deadline.
+func (g *Gateway) admitRead(ctx context.Context, ticket *admission.Ticket, request *read.Request) error {
+	kind, maxWait := "read", g.reader.ComputeDeadline(request.Length)-min(g.health.GetTailLatency(), maxFetchAllowance)
+	if request.IsForwarded {
 		kind, maxWait = "segment", maxSegmentWait
 	}
-	waitTime, err := g.admission.reads.Admit(ctx, &shared.ticket, cost, maxWait)
+	waitTime, err := g.admission.reads.Admit(ctx, ticket, int(1+request.Length/bytesPerCost), maxWait)
 	return g.recordAdmission(kind, waitTime, err)
 }
 
 // admitUpload returns when an upload may be stored. The caller calls release when it is acknowledged or has failed.
-func (g *Gateway) admitUpload(ctx context.Context) (release func(), err error) {
-	uploads := g.admission.uploads
-	waitTime, err := uploads.Admit(ctx, new(admission.Ticket), 1, maxUploadWait)
+func (g *Gateway) admitUpload(ctx context.Context, size int64) (release func(), err error) {
+	a, uploads := g.admission, g.admission.uploads
+	ticket := &admission.Ticket{IsExpedited: a.downlinks.CountWaiting() > 0 && a.uploadShares.AddDemand(admission.GetClientID(ctx), size)}
+	maxWait := maxUploadWait + g.reader.ComputeDeadline(min(size, maxBufferedBytes))
+	waitTime, err := a.downlinks.Admit(ctx, ticket, int(min(size, partWindow*partBytes)), maxWait)
+	if errors.Is(err, admission.ErrDeadline) || errors.Is(err, admission.ErrQueueFull) {
+		a.isRefusingEarly.Renew(time.Now().Add(earlyRefusalTime))
+		err = fmt.Errorf("%w: %w", errDownlinksSaturated, err)
+	} else if err == nil {
+		var slotWaitTime time.Duration
+		slotWaitTime, err = uploads.Admit(ctx, new(admission.Ticket), 1, maxUploadWait)
+		waitTime += slotWaitTime
+	}
 	if err = g.recordAdmission("upload", waitTime, err); err != nil {
 		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		return nil, err

@@ -44,7 +44,7 @@ func TestOverloadServesHitsAndRefusesMissesAtTheirDeadline(t *testing.T) {
 		for _, size := range []int{1000, 1500_000} {
 			startedAt = time.Now()
 			expectRead(t, g, c.addFile(uint64(size), size, 1), ErrOverloaded)
-			if slack := g.computeReadDeadline(int64(size)) - time.Since(startedAt); slack < 0 || slack > initialTailLatency {
+			if slack := g.reader.ComputeDeadline(int64(size)) - time.Since(startedAt); slack < 0 || slack > g.health.GetTailLatency() {
 				t.Errorf("a read of %d bytes was refused %v before its deadline; expected at most one fetch time", size, slack)
 			}
 		}
@@ -94,7 +94,7 @@ func TestReadsOfPausedPeerDelayNoOtherRead(t *testing.T) {
 func TestSlowUploadHoldsItsSlotOnlyBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		g.admission.uploads = admission.NewQueue(admission.Config{Window: 1, MaxWaiting: 1})
-		release, err := g.admitUpload(t.Context())
+		release, err := g.admitUpload(t.Context(), 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -163,9 +163,8 @@ func TestAdmissionMetricsCountWaitsAndQueueLengths(t *testing.T) {
 		synctest.Wait()
 		// The gauges must refer to the replaced queues.
 		registry := prometheus.NewRegistry()
-		var err error
-		g.metrics, err = newMetrics(g, registry)
-		testutil.RequireNoError(t, err)
+		g.metrics = newMetrics(g)
+		testutil.RequireNoError(t, g.metrics.registerCollectors(registry))
 		expectSeries := func(expected ...string) {
 			t.Helper()
 			synctest.Wait()

@@ -15,13 +15,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -30,7 +30,7 @@ var (
 	// ErrNotFound means that the catalog's current state has no such file.
 	ErrNotFound = errors.New("file not found")
 	// ErrUnavailable means that the catalog or the file's holders are unreachable.
-	ErrUnavailable = errors.New("unavailable")
+	ErrUnavailable = fetch.ErrUnavailable
 	// ErrRefused means that an upload was not acknowledged.
 	ErrRefused = errors.New("upload refused")
 	// ErrTooLarge means that an upload exceeds Config.MaxFileBytes.
@@ -39,8 +39,8 @@ var (
 	ErrReferenced = errors.New("file is referenced")
 	// ErrDeletePending means that a delete is committed, but a gateway has not confirmed it and may still serve the file.
 	ErrDeletePending = errors.New("the file is deleted, but a gateway may still serve it")
-	// ErrOverloaded means that the gateway has no CPU time or spool space left for the request.
-	ErrOverloaded = errors.New("gateway overloaded")
+	// ErrOverloaded means that the gateway's CPU or disk, or the peers' links, have no capacity left for the request.
+	ErrOverloaded = fetch.ErrOverloaded
 	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.
 	ErrIncompleteBody = errors.New("incomplete body")
 	// ErrInvalidRange means that a read's offset lies outside the file.
@@ -49,11 +49,9 @@ var (
 
 // Peers reaches peers and reports their presence. *hub.Hub implements it.
 type Peers interface {
+	health.Peers
+	// Route opens no link, so it suits a small call to each of many peers.
 	Route(peerID uint64) link.Caller
-	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
-	IsLocal(peerID uint64) bool
-	// GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
-	GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool)
 	ListOnlinePeers() []uint64
 }
 
@@ -77,17 +75,18 @@ type Config struct {
 	GetGateway func(address string) link.Caller
 	// TombstonePath is the file that keeps the confirmed deletes across restarts.
 	TombstonePath string
-	// SpoolDirectory holds large uploads and responses. New removes the spool files that it finds there.
+	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.
 	SpoolDirectory string
-	// CacheBytes bounds the cache of bodies and locations. Zero disables both.
-	CacheBytes int64
-	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that caches the files with a
+	// CacheDirectory holds the disk cache and large responses. It is on the same disk as SpoolDirectory.
+	CacheDirectory string
+	// CacheBytes bounds the segments and locations in memory, and DiskCacheBytes the cached segments on disk.
+	// Zero disables each.
+	CacheBytes, DiskCacheBytes int64
+	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that owns the block with a
 	// key, or nil for this one.
 	GetCacheOwner func(key uint64) link.Caller
 	// MaxFileBytes is the size of the largest upload. Zero means DefaultMaxFileBytes.
 	MaxFileBytes int64
-	// SpoolBytes bounds the total size of spool files. Zero means 32 GiB or twice MaxFileBytes, whichever is larger.
-	SpoolBytes int64
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (g *Gateway) newStoredSession(ctx context.Context, hash [32]byte) (*uploadS
 //
 // With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
 func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
-	release, err := g.admitUpload(ctx)
+	release, err := g.admitUpload(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
 	for _, entry := range copies {
 		if entry.State == copyStateOnline && entry.ChurnGroup != "" {
 			group := slices.IndexFunc(copies, func(other *wire.Copy) bool { return other.ChurnGroup == entry.ChurnGroup })
-			s.targets = append(s.targets, &uploadTarget{peer: g.scheduler.getPeer(entry.PeerId), hasCopy: true, group: int32(group)})
+			s.targets = append(s.targets, &uploadTarget{peer: g.health.GetPeer(entry.PeerId), hasCopy: true, group: int32(group)})
 		}
 	}
 	s.comparison = &proofComparison{cipher: g.key.NewFileCipher(s.id, s.size), nonce: wire.NewProofNonce()}
@@ -89,7 +90,7 @@ type proofComparison struct {
 }
 
 func (s *uploadSession) compareCopy(ctx context.Context, target *uploadTarget) error {
-	prover, actual := s.newProver(target.peer), make([][sha256.Size]byte, countSegments(s.size))
+	prover, actual := s.newProver(target.peer), make([][sha256.Size]byte, countParts(s.size))
 	target.expectProgress(prover.getStallTimeout())
 	err := prover.checkRandomChunk(ctx, s.comparison.cipher)
 	if err == nil && crypt.CountChunks(s.size) > 1 {
@@ -104,7 +105,7 @@ func (s *uploadSession) compareCopy(ctx context.Context, target *uploadTarget) e
 	}
 	if s.comparison.expected.CompareAndSwap(nil, &actual); !slices.Equal(actual, *s.comparison.expected.Load()) {
 		// Only the body can show which holder is wrong, so neither is reported.
-		return fmt.Errorf("the proof of peer %016x differs from that of another holder", target.peer.id)
+		return fmt.Errorf("the proof of peer %016x differs from that of another holder", target.peer.ID)
 	}
 	return nil
 }
@@ -123,9 +124,9 @@ func (g *Gateway) CheckCopies(ctx context.Context, hash [32]byte) (crypt.FileID,
 			continue
 		}
 		checks.Go(func() {
-			peer := g.scheduler.getPeer(entry.PeerId)
+			peer := g.health.GetPeer(entry.PeerId)
 			err := s.newProver(peer).checkRandomChunk(ctx, cipher)
-			if s.reportIfDamaged(peer, err); isDamaged(err) {
+			if s.reportIfDamaged(peer, err); fetch.IsDamaged(err) {
 				entry.State = CopyStateLost
 			} else if err != nil {
 				entry.State = CopyStateUnresponsive

@@ -18,6 +18,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -112,27 +113,27 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	}
 	var writer *copyWriter
 	if request.DestinationPeerId != 0 {
-		writer = newCopyWriter(g.scheduler.getPeer(request.DestinationPeerId), request.VolumeId, request.Placement, file)
+		writer = newCopyWriter(g.health.GetPeer(request.DestinationPeerId), request.VolumeId, request.Placement, file)
 		writer.isStaged, writer.isBackground = request.Staged, true
 	}
-	fetcher := g.newFetcher(&location{id: id, size: size})
+	cipher := g.key.NewFileCipher(id, size)
 	if request.SamplesChunk && writer == nil {
 		index := rand.Int64N(crypt.CountChunks(size))
-		_, err := j.readChunks(ctx, fetcher, file, chunkRange{index, index + 1})
+		_, err := j.readChunks(ctx, cipher, file, crypt.ChunkRange{First: index, End: index + 1})
 		return err
 	}
 	var digest hash.Hash
 	transferPart := func(ctx context.Context, index int64) error {
-		chunks := getSegmentChunks(index, size)
-		length := chunks.getSealedLength(size)
+		chunks := getPartChunks(index, size)
+		length := chunks.GetSealedLength(size)
 		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
 			return err
 		}
 		defer g.copyBuffers.Release(length)
-		sealed, err := j.readChunks(ctx, fetcher, file, chunks)
+		sealed, err := j.readChunks(ctx, cipher, file, chunks)
 		if err == nil && digest != nil {
 			var plain []byte
-			plain, err = fetcher.cipher.Open(nil, sealed, chunks.first)
+			plain, err = cipher.Open(nil, sealed, chunks.First)
 			digest.Write(plain)
 		}
 		if err != nil || writer == nil {
@@ -167,7 +168,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 
 // readChunks returns verified ciphertext from the first source that has it intact. If every source is damaged, it
 // combines single chunks.
-func (j *copyJob) readChunks(ctx context.Context, fetcher *fetcher, file *wire.FileEntry, chunks chunkRange) ([]byte, error) {
+func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, chunks crypt.ChunkRange) ([]byte, error) {
 	var failure error
 	corruptCount := 0
 	for sourceIndex, peerID := range j.request.SourcePeerIds {
@@ -175,12 +176,12 @@ func (j *copyJob) readChunks(ctx context.Context, fetcher *fetcher, file *wire.F
 			failure = cmp.Or(failure, *known)
 			continue
 		}
-		sealed, err := j.readFromSource(ctx, fetcher, peerID, chunks)
+		sealed, err := j.readFromSource(ctx, cipher, file, peerID, chunks)
 		if err == nil || ctx.Err() != nil {
 			return sealed, err
 		}
 		failure = cmp.Or(failure, err)
-		if isDamaged(err) {
+		if fetch.IsDamaged(err) {
 			j.shard.reports.addReport(classifyDamage(err), copyKey{j.request.VolumeId, file.Generation, peerID}, 0)
 		}
 		switch link.GetCode(err) {
@@ -191,12 +192,12 @@ func (j *copyJob) readChunks(ctx context.Context, fetcher *fetcher, file *wire.F
 		default:
 		}
 	}
-	if corruptCount < 2 || chunks.countChunks() == 1 {
+	if corruptCount < 2 || chunks.CountChunks() == 1 {
 		return nil, failure
 	}
 	var combined []byte
-	for index := chunks.first; index < chunks.end; index++ {
-		sealed, err := j.readChunks(ctx, fetcher, file, chunkRange{index, index + 1})
+	for index := chunks.First; index < chunks.End; index++ {
+		sealed, err := j.readChunks(ctx, cipher, file, crypt.ChunkRange{First: index, End: index + 1})
 		if err != nil {
 			return nil, err
 		}
@@ -205,22 +206,22 @@ func (j *copyJob) readChunks(ctx context.Context, fetcher *fetcher, file *wire.F
 	return combined, nil
 }
 
-func (j *copyJob) readFromSource(ctx context.Context, fetcher *fetcher, peerID uint64, chunks chunkRange) (sealed []byte, err error) {
-	g, file := j.gateway, fetcher.file
-	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.id[:], Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(file.size)}
-	err = g.scheduler.getPeer(peerID).guardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peerID uint64, chunks crypt.ChunkRange) (sealed []byte, err error) {
+	g := j.gateway
+	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
+	err = g.health.GetPeer(peerID).GuardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {
 			return err
 		}
 		j.transferredBytes.Add(int64(len(sealed)))
 		g.metrics.copiedBytes.Add(float64(len(sealed)))
 		if int64(len(sealed)) != request.Length {
-			return errCorruptCopy
+			return fetch.ErrCorruptCopy
 		}
 		buffer := bufferpool.Get(wire.PartSize)
 		defer bufferpool.Put(buffer)
-		if _, err := fetcher.cipher.Open(buffer[:0], sealed, chunks.first); err != nil {
-			return errCorruptCopy
+		if _, err := cipher.Open(buffer[:0], sealed, chunks.First); err != nil {
+			return fetch.ErrCorruptCopy
 		}
 		return nil
 	})

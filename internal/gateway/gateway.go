@@ -12,25 +12,25 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// Responses and uploads that do not fit in these budgets go to the spool.
-	responseMemoryBytes = 512 << 20
-	uploadMemoryBytes   = 512 << 20
-	// maxBufferedBytes is the size of the largest response or upload that is kept in memory.
-	maxBufferedBytes = 8 << 20
+	// Uploads that do not fit in uploadMemoryBytes, or exceed maxBufferedBytes, go to the spool.
+	uploadMemoryBytes = 512 << 20
+	maxBufferedBytes  = 8 << 20
 
-	// Streamed transfers wait for these budgets, one segment or part at a time.
-	fetchBufferBytes = 256 << 20
+	// Streamed transfers wait for these budgets, one part at a time.
 	writeBufferBytes = 512 << 20
 	copyBufferBytes  = 128 << 20
-
-	defaultSpoolBytes = 32 << 30
 
 	directoryTimeout = 2 * time.Second
 	// catalogTimeout outlasts a leader election, and bounds the time to refuse an upload without a quorum.
@@ -45,26 +45,24 @@ type Gateway struct {
 	logger       *slog.Logger
 	metrics      *metrics
 	maxFileBytes int64
-	sizeScale    float64
 
-	address       string
-	getGateway    func(address string) link.Caller
-	getCacheOwner func(key uint64) link.Caller
+	address    string
+	getGateway func(address string) link.Caller
 
 	tombstones *tombstoneLog
 	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
 	hasAskedForTombstones chan struct{}
 
-	cache     *cache
+	cache     *locationCache
+	reader    *read.Reader
 	spool     *spool
-	scheduler *scheduler
+	health    *health.Table
 	locator   *locator
-	responses responseTable
-	admission admissionControl
+	admission *admissionControl
 
-	responseMemory, uploadMemory            budget
-	backgroundUploads                       cancelQueue
-	fetchBuffers, writeBuffers, copyBuffers *semaphore.Weighted
+	uploadMemory              admission.Budget
+	backgroundUploads         cancelQueue
+	writeBuffers, copyBuffers *semaphore.Weighted
 
 	shards     atomic.Pointer[[]*shard]
 	shardsOnce sync.Once
@@ -78,12 +76,12 @@ type Gateway struct {
 
 // New starts a gateway. It does not wait for the coordinators.
 func New(config Config) (*Gateway, error) {
-	if config.Peers == nil || config.Cluster == nil || config.GetGateway == nil || config.SpoolDirectory == "" || config.TombstonePath == "" {
-		return nil, errors.New("gateway configuration needs Peers, Cluster, GetGateway, SpoolDirectory and TombstonePath")
+	if config.Peers == nil || config.Cluster == nil || config.GetGateway == nil || config.SpoolDirectory == "" || config.CacheDirectory == "" || config.TombstonePath == "" {
+		return nil, errors.New("gateway configuration needs Peers, Cluster, GetGateway, SpoolDirectory, CacheDirectory and TombstonePath")
 	}
-	if config.CacheBytes < 0 || config.MaxFileBytes < 0 || config.SpoolBytes < 0 {
-		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and SpoolBytes %d; expected no negative value",
-			config.CacheBytes, config.MaxFileBytes, config.SpoolBytes)
+	if config.CacheBytes < 0 || config.MaxFileBytes < 0 || config.DiskCacheBytes < 0 {
+		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and DiskCacheBytes %d; expected no negative value",
+			config.CacheBytes, config.MaxFileBytes, config.DiskCacheBytes)
 	}
 	if !(config.SizeScale >= 0 && config.SizeScale <= 1) {
 		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
@@ -94,15 +92,10 @@ func New(config Config) (*Gateway, error) {
 		cluster:           config.Cluster,
 		address:           config.Address,
 		getGateway:        config.GetGateway,
-		getCacheOwner:     config.GetCacheOwner,
 		logger:            cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		sizeScale:         cmp.Or(config.SizeScale, 1),
-		responses:         responseTable{entries: map[responseKey]*response{}},
-		responseMemory:    budget{limit: responseMemoryBytes},
-		uploadMemory:      budget{limit: uploadMemoryBytes},
+		uploadMemory:      admission.Budget{Limit: uploadMemoryBytes},
 		backgroundUploads: cancelQueue{limit: maxBackgroundUploads},
-		fetchBuffers:      semaphore.NewWeighted(fetchBufferBytes),
 		writeBuffers:      semaphore.NewWeighted(writeBufferBytes),
 		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),
 	}
@@ -111,20 +104,31 @@ func New(config Config) (*Gateway, error) {
 	if err != nil {
 		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
 	}
-	if g.spool, err = openSpool(config.SpoolDirectory, cmp.Or(config.SpoolBytes, max(defaultSpoolBytes, 2*g.maxFileBytes))); err != nil {
+	disk, err := cache.OpenDisk(config.CacheDirectory, config.DiskCacheBytes)
+	if err != nil {
 		return nil, err
 	}
-	if g.admission, err = newAdmissionControl(); err != nil {
+	if g.spool, err = openSpool(config.SpoolDirectory, disk); err != nil {
 		return nil, err
 	}
-	g.cache = newCache(config.CacheBytes)
-	if g.metrics, err = newMetrics(g, config.Metrics); err != nil {
-		g.cache.close()
-		g.admission.marker.Close()
+	if g.admission, err = newAdmissionControl(g.waitForDownlinks); err != nil {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.scheduler = newScheduler(g)
+	g.cache, g.metrics = newLocationCache(config.CacheBytes/locationShare), newMetrics(g)
+	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
+	g.reader = read.NewReader(read.Config{
+		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner,
+		Fetcher: &fetch.Fetcher{Peers: g.peers, Health: g.health, StartGoroutine: g.startGoroutine, ReportDamage: g.reportDamage, Metrics: g.metrics.fetches},
+		Admit:   g.admitRead, Expedite: func(ticket *admission.Ticket) { g.admission.reads.Expedite(ticket) },
+		Context: g.ctx, StartGoroutine: g.startGoroutine, SizeScale: cmp.Or(config.SizeScale, 1),
+		CoalescedReads: g.metrics.coalescedReads, ForwardedBytes: g.metrics.forwardedBytes, Logger: g.logger,
+	})
+	if err := g.metrics.registerCollectors(config.Metrics); err != nil {
+		g.Close()
+		return nil, err
+	}
+	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
 	g.locator = newLocator(g)
 	g.startGoroutine(g.locator.runRounds)
 	g.startGoroutine(func() {
@@ -142,11 +146,13 @@ func (g *Gateway) Close() {
 	g.goroutines.Close()
 	g.admission.marker.Close()
 	g.cache.close()
+	g.reader.Memory.Close()
 }
 
 // RegisterHandlers serves the methods for other servers on mux, which only they may reach.
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copyFiles)
+	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
 	wire.ListTombstones.Handle(mux, g.listTombstones)
 	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)

@@ -113,7 +113,7 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 			shouldDropAll = true
 			continue
 		}
-		s.gateway.cache.dropFile(id)
+		s.gateway.dropFile(id)
 		s.gateway.tombstones.addRecord(tombstoneRecord{tombstoneKey{directoryEpoch, id, deleted.VolumeId}, deleted.File.GetGeneration()})
 	}
 	if shouldDropAll {
@@ -124,8 +124,8 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
 func (s *shard) isDeleted(file *location) bool {
-	key := tombstoneKey{s.gateway.cluster.GetDirectory().GetEpoch(), file.id, file.volumeID}
-	return s.gateway.tombstones.coversGeneration(key, file.generation)
+	key := tombstoneKey{s.gateway.cluster.GetDirectory().GetEpoch(), file.ID, file.VolumeID}
+	return s.gateway.tombstones.coversGeneration(key, file.Generation)
 }
 
 // getCachedLocation returns a location that no applied delete has invalidated, or nil.
@@ -139,7 +139,7 @@ func (s *shard) getCachedLocation(id crypt.FileID) *location {
 // reflectsDeletes reports whether a catalog answer reflects every delete that this gateway has applied.
 // The caller holds s.mutex.
 func (s *shard) reflectsDeletes(file *location) bool {
-	return file.isFromCatalog && file.deleteCount >= s.deleteCount && file.cacheVersion == s.cacheVersion.Load()
+	return file.IsFromCatalog && file.deleteCount >= s.deleteCount && file.cacheVersion == s.cacheVersion.Load()
 }
 
 // isCurrent reports whether a catalog answer reflects every delete that has been acknowledged so far.
@@ -170,7 +170,7 @@ func (s *shard) recordIfCurrent(file *location, now time.Time) bool {
 func (s *shard) cacheLocation(file *location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !file.isFromCatalog || s.reflectsDeletes(file) {
+	if !file.IsFromCatalog || s.reflectsDeletes(file) {
 		s.gateway.cache.putLocation(file)
 	}
 }

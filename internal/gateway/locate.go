@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -73,7 +74,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 		select {
 		case next, ok := <-pending.claims:
 			isComplete = !ok
-			if ok && !shard.isDeleted(&location{id: key.id, volumeID: next.volumeID, generation: next.generation}) {
+			if ok && !shard.isDeleted(&location{File: fetch.File{ID: key.id, VolumeID: next.volumeID, Generation: next.generation}}) {
 				claims = append(claims, next)
 			}
 		case <-ctx.Done():
@@ -84,20 +85,20 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 			return nil
 		}
 	}
-	file := buildClaimedLocation(shard, key.id, claims, claim{volumeID: verified.volumeID, size: verified.size})
+	file := buildClaimedLocation(shard, key.id, claims, claim{volumeID: verified.VolumeID, size: verified.Size})
 	file.cacheVersion = cacheVersion
 	return file
 }
 
 // buildClaimedLocation lists the peers that agree with model about the file's volume and size.
 func buildClaimedLocation(shard *shard, id crypt.FileID, claims []claim, model claim) *location {
-	file := &location{id: id, shard: shard, size: model.size, volumeID: model.volumeID, createdAt: time.Now()}
+	file := &location{File: fetch.File{ID: id, Size: model.size, VolumeID: model.volumeID}, shard: shard, createdAt: time.Now()}
 	for _, other := range claims {
 		if other.volumeID == model.volumeID && other.size == model.size {
-			file.holders, file.generation = append(file.holders, other.peerID), max(file.generation, other.generation)
+			file.Holders, file.Generation = append(file.Holders, other.peerID), max(file.Generation, other.generation)
 		}
 	}
-	file.recordedCount = len(file.holders)
+	file.RecordedCount = len(file.Holders)
 	return file
 }
 
@@ -109,13 +110,22 @@ func (l *locator) verifyClaims(ctx context.Context, shard *shard, id crypt.FileI
 			continue
 		}
 		file := buildClaimedLocation(shard, id, claims, model)
-		chunkCount := crypt.CountChunks(file.size)
-		if err := l.gateway.newFetcher(file).fetchSegment(ctx, newSegment(file, chunkRange{chunkCount - 1, chunkCount})); err == nil {
+		last := crypt.CoverBytes(max(file.Size-1, 0), 1)
+		if l.gateway.reader.Fetcher.Fetch(ctx, fetch.Range{
+			Terms: fetch.Terms{Deadline: time.Now().Add(locateCallTimeout), IsContinuation: true}, File: &file.File, Chunks: last,
+			Cipher: l.gateway.key.NewFileCipher(id, file.Size), Sink: make(discardingSink, last.GetPlainLength(file.Size)),
+		}) == nil {
 			return file
 		}
 	}
 	return nil
 }
+
+// discardingSink is the buffer of a fetch of one chunk.
+type discardingSink []byte
+
+func (s discardingSink) GetBuffer(int64) []byte { return s }
+func (discardingSink) FinishChunk(int64)        {}
 
 // runRounds starts one round for each batch of searches. Rounds overlap, so that silent peers do not delay the next.
 func (l *locator) runRounds() {

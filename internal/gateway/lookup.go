@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -30,24 +31,11 @@ const (
 
 // location says where a file is. Only its atomic fields change.
 type location struct {
-	id                   crypt.FileID
-	shard                *shard
-	size                 int64
-	volumeID, generation uint64
-	// The first recordedCount holders are on record as having the file.
-	holders       []uint64
-	recordedCount int
-	// stableHolders has a bit for each holder that reads avoid while others can serve.
-	stableHolders uint64
-
-	// isFromCatalog is false for a location that peers reported.
-	isFromCatalog             bool
+	fetch.File
+	shard                     *shard
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
-
-	// damagedHolders has a bit for each holder whose copy was missing or corrupt.
-	damagedHolders atomic.Uint64
-	isRefreshing   atomic.Bool
+	isRefreshing, isHashed    atomic.Bool
 }
 
 // resolution is the result of a lookup.
@@ -90,7 +78,7 @@ func (g *Gateway) resolveFile(ctx context.Context, sha256 [32]byte) (resolution,
 	}
 	// The lease is checked first: it vouches for the cache's state from now on, not for an entry read earlier.
 	if shard.hasLease() {
-		if file := shard.getCachedLocation(id); file != nil && file.isFromCatalog {
+		if file := shard.getCachedLocation(id); file != nil && file.IsFromCatalog {
 			return resolution{file: file, isConfirmed: true}, nil
 		}
 		if file := shard.lookUpInBatch(ctx, id); file != nil {
@@ -142,13 +130,13 @@ func (s *shard) joinLookup(key lookupKey) (pending *pendingLookup, isNew bool) {
 }
 
 // refreshIfOld picks up new holders without delaying a read.
-func (file *location) refreshIfOld() {
+func (file *location) refreshIfOld(now time.Time) {
 	maxAge := locationRefreshAge
-	if file.recordedCount < len(file.holders) || file.damagedHolders.Load() != 0 {
+	if file.RecordedCount < len(file.Holders) || file.DamagedHolders.Load() != 0 {
 		maxAge = incompleteLocationRefreshAge
 	}
-	if time.Since(file.createdAt) > maxAge && file.isRefreshing.CompareAndSwap(false, true) {
-		file.shard.joinLookup(lookupKey{file.id, lookupFast})
+	if now.Sub(file.createdAt) > maxAge && file.isRefreshing.CompareAndSwap(false, true) {
+		file.shard.joinLookup(lookupKey{file.ID, lookupFast})
 	}
 }
 
@@ -169,7 +157,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 		return resolution{file: file, isConfirmed: true}, nil
 	}
 	if errors.Is(err, ErrNotFound) {
-		g.cache.dropFile(key.id)
+		g.dropFile(key.id)
 		return resolution{}, err
 	}
 	g.metrics.unconfirmedLookups.Inc()
@@ -271,7 +259,7 @@ func (q *catalogQuery) run(mode lookupMode) (*location, error) {
 // because the search may have followed the failure of this same answer.
 func (q *catalogQuery) isBetterFallback(file *location) bool {
 	best := q.unconfirmed
-	return best == nil || q.shard.isDeleted(best) || (best.isFromCatalog && file.deleteCount >= best.deleteCount)
+	return best == nil || q.shard.isDeleted(best) || (best.IsFromCatalog && file.deleteCount >= best.deleteCount)
 }
 
 func (q *catalogQuery) getTimeout() time.Duration {
@@ -332,8 +320,10 @@ func (s *shard) newLocation(id crypt.FileID, found *wire.Location, cacheVersion 
 		return nil, err
 	}
 	return &location{
-		id: id, shard: s, size: size, volumeID: found.VolumeID, generation: found.Generation,
-		holders: found.Holders, recordedCount: found.RecordedCount, stableHolders: found.StableHolders,
-		isFromCatalog: true, deleteCount: found.DeleteCount, cacheVersion: cacheVersion, createdAt: now,
+		File: fetch.File{
+			ID: id, Size: size, VolumeID: found.VolumeID, Generation: found.Generation, IsFromCatalog: true,
+			Holders: found.Holders, RecordedCount: found.RecordedCount, StableHolders: found.StableHolders,
+		},
+		shard: s, deleteCount: found.DeleteCount, cacheVersion: cacheVersion, createdAt: now,
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/batch"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -26,7 +27,7 @@ type lookupBatcher struct {
 	batch.Batcher[crypt.FileID, *location]
 	gateway *Gateway
 	// roundTrips includes this gateway's own queues, so that a gateway that is short of CPU does not hedge every call.
-	roundTrips tailEstimator
+	roundTrips health.TailEstimator
 }
 
 // lookUpInBatch returns a location that is current, or nil.
@@ -49,9 +50,7 @@ func (g *Gateway) getLookupBatcher(address string) *lookupBatcher {
 
 func (g *Gateway) computeMinBatchSize() int {
 	leaderCount := min(len(g.cluster.GetDirectory().GetCoordinatorAddresses()), len(*g.shards.Load()))
-	g.responses.mutex.Lock()
-	defer g.responses.mutex.Unlock()
-	return 1 + len(g.responses.entries)/(readsPerWaitingLookup*max(leaderCount, 1))
+	return 1 + int(g.reader.CountFlights())/(readsPerWaitingLookup*max(leaderCount, 1))
 }
 
 // lookUpFiles asks the leader, and if that is late the other replicas too. It returns nil for each file without a
@@ -66,13 +65,13 @@ func (b *lookupBatcher) lookUpFiles(ids []crypt.FileID) []*location {
 	ctx, cancel := context.WithCancel(b.gateway.ctx)
 	defer cancel()
 	hedged, sentAt := make(chan []*location, 1), time.Now()
-	timer := time.AfterFunc(min(max(2*b.roundTrips.getLatency(), lookupHedgeDelay), confirmationTimeout/2), func() {
+	timer := time.AfterFunc(min(max(2*b.roundTrips.GetLatency(), lookupHedgeDelay), confirmationTimeout/2), func() {
 		hedged <- query.askFollowers(ctx, sentAt.Add(confirmationTimeout))
 		cancel()
 	})
 	files := query.askReplica(ctx, query.getShard(ids[0]).getLeader())
 	if files != nil {
-		b.roundTrips.addSample(time.Since(sentAt))
+		b.roundTrips.AddSample(time.Since(sentAt))
 	}
 	if !timer.Stop() {
 		cancel()

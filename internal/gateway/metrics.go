@@ -6,27 +6,32 @@ import (
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 )
 
 // metrics resolves the label values of the hot paths in advance.
 type metrics struct {
-	readHits, readMisses, readBytes, coalescedReads prometheus.Counter
-	readFailures, admissionWaits                    *prometheus.CounterVec
-	missSeconds                                     prometheus.Histogram
+	readHits, readMisses, readBytes, coalescedReads, forwardedBytes prometheus.Counter
+	readFailures, admissionWaits                                    *prometheus.CounterVec
+	missSeconds                                                     prometheus.Histogram
 
 	lookups, lookupHedges, unconfirmedLookups, locateRounds prometheus.Counter
 
-	fetchSuccesses, fetchFailures, fetchCancellations, fetchedBytes prometheus.Counter
-	latencyHedges, stallHedges, probes                              prometheus.Counter
-	reports                                                         *prometheus.CounterVec
-	droppedReports                                                  prometheus.Counter
+	fetches        fetch.Metrics
+	probes         prometheus.Counter
+	reports        *prometheus.CounterVec
+	droppedReports prometheus.Counter
 
 	uploads, refusals                          *prometheus.CounterVec
 	uploadSeconds                              prometheus.Histogram
 	writtenBytes, copiedBytes, abandonedWrites prometheus.Counter
+
+	collectors []prometheus.Collector
 }
 
-func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) {
+// newMetrics reads g only when the gauges are collected.
+func newMetrics(g *Gateway) *metrics {
 	const prefix = "holdfast_gateway_"
 	var collectors []prometheus.Collector
 	addCounter := func(name, help string) prometheus.Counter {
@@ -66,39 +71,53 @@ func newMetrics(g *Gateway, registerer prometheus.Registerer) (*metrics, error) 
 		lookupHedges:       addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
 		unconfirmedLookups: addCounter("unconfirmed_lookups_total", "Lookups that ended without a current answer from the catalog."),
 		locateRounds:       addCounter("locate_rounds_total", "Batched queries of all online peers."),
-		fetchSuccesses:     fetches.WithLabelValues("success"),
-		fetchFailures:      fetches.WithLabelValues("failure"),
-		fetchCancellations: fetches.WithLabelValues("cancelled"),
-		fetchedBytes:       addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads."),
-		latencyHedges:      hedges.WithLabelValues("latency"),
-		stallHedges:        hedges.WithLabelValues("stall"),
-		probes:             addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
-		reports:            addVector("copy_reports_total", "Copy reports queued for shard leaders, by kind.", "kind"),
-		droppedReports:     addCounter("dropped_copy_reports_total", "Copy reports dropped because the queue was full or the leader failed."),
-		uploads:            addVector("uploads_total", "Acknowledged uploads, by result.", "result"),
-		refusals:           addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason"),
-		uploadSeconds:      addHistogram("upload_seconds", "Time from the end of an upload's body to its acknowledgement."),
-		writtenBytes:       addCounter("peer_written_bytes_total", "Bytes that peers accepted for uploads."),
-		copiedBytes:        addCounter("copied_bytes_total", "Bytes read from peers for repair and audits."),
-		abandonedWrites:    addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
+		forwardedBytes:     addCounter("owner_fetched_bytes_total", "Bytes received from the gateways that own them."),
+		fetches: fetch.Metrics{
+			Successes: fetches.WithLabelValues("success"), Failures: fetches.WithLabelValues("failure"), Cancellations: fetches.WithLabelValues("cancelled"),
+			LatencyHedges: hedges.WithLabelValues("latency"), StallHedges: hedges.WithLabelValues("stall"),
+			Bytes:    addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads."),
+			Refusals: addCounter("uplink_refusals_total", "Fetches that were refused because their holders' uplinks were saturated."),
+		},
+		probes:          addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
+		reports:         addVector("copy_reports_total", "Copy reports queued for shard leaders, by kind.", "kind"),
+		droppedReports:  addCounter("dropped_copy_reports_total", "Copy reports dropped because the queue was full or the leader failed."),
+		uploads:         addVector("uploads_total", "Acknowledged uploads, by result.", "result"),
+		refusals:        addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason"),
+		uploadSeconds:   addHistogram("upload_seconds", "Time from the end of an upload's body to its acknowledgement."),
+		writtenBytes:    addCounter("peer_written_bytes_total", "Bytes that peers accepted for uploads."),
+		copiedBytes:     addCounter("copied_bytes_total", "Bytes read from peers for repair and audits."),
+		abandonedWrites: addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
 	}
 	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
-	addGauge("admission_waiting_uploads", "Received uploads that wait for a slot.", g.admission.uploads.CountWaiting)
-	addGauge("cache_bytes", "Bytes of cached bodies.", g.cache.getBodyBytes)
-	addGauge("spool_bytes", "Reserved spool space.", g.spool.space.used.Load)
-	addGauge("response_memory_bytes", "Memory reserved by responses.", g.responseMemory.used.Load)
-	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.used.Load)
+	addGauge("admission_waiting_uploads", "Received uploads that wait for a slot or for the peers' downlinks.", func() int64 {
+		return g.admission.uploads.CountWaiting() + g.admission.downlinks.CountWaiting()
+	})
+	addGauge("cache_bytes", "Bytes of the segments cached in memory.", func() int64 { return g.reader.Memory.GetBytes() })
+	addGauge("disk_cache_bytes", "Disk space of the cached segments.", func() int64 { return g.reader.Disk.GetCachedBytes() })
+	addGauge("disk_transfer_bytes", "Disk space of large responses, retries and read-ahead.", func() int64 { return g.reader.Disk.GetTransferBytes() })
+	addGauge("loading_segments", "Segments that are being loaded.", func() int64 { return g.reader.CountFlights() })
+	collectors = append(collectors, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: prefix + "disk_cache_errors_total", Help: "Failed writes and damaged files of the disk cache."},
+		func() float64 { return float64(g.reader.Disk.CountErrors()) }))
+	addGauge("spool_bytes", "Disk space of the bodies of uploads.", g.spool.usedBytes.Load)
+	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() })
+	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.GetUsed)
 	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.countOperations)
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.countLeases)
+	m.collectors = collectors
+	return m
+}
+
+func (m *metrics) registerCollectors(registerer prometheus.Registerer) error {
 	if registerer == nil {
-		return m, nil
+		return nil
 	}
-	for _, collector := range collectors {
+	for _, collector := range m.collectors {
 		if err := registerer.Register(collector); err != nil {
-			return nil, fmt.Errorf("register gateway metrics: %w", err)
+			return fmt.Errorf("register gateway metrics: %w", err)
 		}
 	}
-	return m, nil
+	return nil
 }
 
 // classifyFailure returns the value of a "reason" label.

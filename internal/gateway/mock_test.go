@@ -62,18 +62,18 @@ type mockPeer struct {
 	isOffline, refusesCorruptRanges atomic.Bool
 	isVerifyOnly                    atomic.Bool
 	// ignoresAppends confirms appends without storing them.
-	ignoresAppends                    atomic.Bool
-	uplink, readDelay, claimedSize    atomic.Int64
-	readCount, readBytes, appendCount atomic.Int64
-	locateCount                       atomic.Int64
-	claimedGeneration                 atomic.Uint64
-	lastDeadlineMs                    atomic.Int32
+	ignoresAppends                           atomic.Bool
+	uplink, downlink, readDelay, claimedSize atomic.Int64
+	readCount, readBytes, appendCount        atomic.Int64
+	locateCount                              atomic.Int64
+	claimedGeneration                        atomic.Uint64
+	lastDeadlineMs                           atomic.Int32
 
-	mutex        sync.Mutex
-	files        map[crypt.FileID][]byte
-	badChunks    []int64
-	partial      map[uint64]map[int64][]byte
-	uplinkFreeAt time.Time
+	mutex              sync.Mutex
+	files              map[crypt.FileID][]byte
+	badChunks          []int64
+	partial            map[uint64]map[int64][]byte
+	upQueue, downQueue mockLink
 }
 
 func newMockPeer(id uint64) *mockPeer {
@@ -125,14 +125,8 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 	isCorrupt := slices.ContainsFunc(p.badChunks, func(index int64) bool {
 		return index*crypt.SealedChunkSize >= request.Offset && index*crypt.SealedChunkSize < request.Offset+request.Length
 	})
-	delay, queuedBytes := time.Duration(p.readDelay.Load()), int64(0)
-	if uplink := p.uplink.Load(); uplink > 0 {
-		wait := max(time.Until(p.uplinkFreeAt), 0)
-		queuedBytes = int64(wait.Seconds() * float64(uplink))
-		delay = wait + convertSeconds(float64(request.Length)/float64(uplink))
-		p.uplinkFreeAt = time.Now().Add(delay)
-	}
 	p.mutex.Unlock()
+	delay, response := time.Duration(p.readDelay.Load()), p.upQueue.describeQueue()
 	switch {
 	case sealed == nil:
 		return nil, nil, link.Errorf(link.CodeNotFound, "no such file")
@@ -140,15 +134,18 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 		return nil, nil, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
 	case isCorrupt && p.refusesCorruptRanges.Load():
 		return nil, nil, link.Errorf(link.CodeCorrupt, "checksum mismatch")
-	case delay > 0 && !syncutil.Sleep(ctx, delay):
+	case delay > 0 && !syncutil.Sleep(ctx, delay), !p.upQueue.sendMessage(ctx, p.uplink.Load(), request.Length, request.DeadlineMs):
 		return nil, nil, ctx.Err()
 	}
 	payload := sealed[min(request.Offset, int64(len(sealed))):min(request.Offset+request.Length, int64(len(sealed)))]
 	p.readBytes.Add(int64(len(payload)))
-	return &wire.ReadResponse{QueuedBytes: queuedBytes}, payload, nil
+	return response, payload, nil
 }
 
-func (p *mockPeer) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+func (p *mockPeer) handleAppend(ctx context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+	if !p.downQueue.sendMessage(ctx, p.downlink.Load(), int64(len(payload)), 0) {
+		return nil, nil, ctx.Err()
+	}
 	p.appendCount.Add(1)
 	if crc32.Checksum(payload, castagnoliTable) != request.PayloadCrc32C || int64(len(payload)) != min(wire.PartSize, request.File.SealedSize-request.Offset) {
 		return nil, nil, link.Errorf(link.CodeInvalid, "invalid part at offset %d", request.Offset)
@@ -265,8 +262,9 @@ func newMockCluster(peerCount int) *mockCluster {
 	return c
 }
 
-func (c *mockCluster) Route(peerID uint64) link.Caller { return c.peers[peerID-1] }
-func (c *mockCluster) IsLocal(uint64) bool             { return true }
+func (c *mockCluster) Route(peerID uint64) link.Caller     { return c.peers[peerID-1] }
+func (c *mockCluster) RouteData(peerID uint64) link.Caller { return c.Route(peerID) }
+func (c *mockCluster) IsLocal(uint64) bool                 { return true }
 
 func (c *mockCluster) GetIdleTime(uint64) (time.Duration, bool) { return 0, false }
 
@@ -498,6 +496,7 @@ func (c *mockCluster) setHolders(file testFile, peerIDs, otherPeerIDs []uint64) 
 // startGateway returns a gateway that has its lease. The cleanup checks that every reservation was released.
 func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 	config.Key, config.Peers, config.SpoolDirectory = c.key, c, t.TempDir()
+	config.CacheDirectory = cmp.Or(config.CacheDirectory, t.TempDir())
 	if config.Cluster == nil {
 		config.Cluster = c
 	}
@@ -515,12 +514,12 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 	g.RegisterHandlers(node.mux)
 	t.Cleanup(func() {
 		g.Close()
-		for name, reserved := range map[string]*budget{"spool": &g.spool.space, "response": &g.responseMemory, "upload": &g.uploadMemory} {
-			if used := reserved.used.Load(); used != 0 {
+		for name, used := range map[string]int64{"spool": g.spool.usedBytes.Load(), "response": g.reader.ResponseMemory.GetUsed(), "upload": g.uploadMemory.GetUsed()} {
+			if used != 0 {
 				t.Errorf("%d bytes of the %s budget were not released", used, name)
 			}
 		}
-		if len(g.responses.entries) != 0 || !g.fetchBuffers.TryAcquire(fetchBufferBytes) || !g.writeBuffers.TryAcquire(writeBufferBytes) {
+		if g.reader.CountFlights() != 0 || !g.writeBuffers.TryAcquire(writeBufferBytes) {
 			t.Error("a response or a transfer buffer was not released")
 		}
 	})

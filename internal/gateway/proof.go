@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // copyProver obtains proofs of possession of one generation from one peer.
 type copyProver struct {
-	peer     *peerState
+	peer     *health.Peer
 	volumeID uint64
 	file     *wire.FileEntry
 	// size is the file's plaintext size.
@@ -25,15 +27,14 @@ type copyProver struct {
 
 // getStallTimeout allows for a peer that proves its copy by sending it.
 func (p *copyProver) getStallTimeout() time.Duration {
-	return writeStallTimeout + 2*p.peer.estimateFetch(time.Now(), min(p.file.SealedSize, partWindow*wire.PartSize)).duration
+	estimate := p.peer.EstimateRead(time.Now(), health.Urgent)
+	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, partWindow*wire.PartSize))
 }
 
-func (p *copyProver) readChunks(ctx context.Context, chunks chunkRange) (sealed []byte, err error) {
-	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(p.size)}
+func (p *copyProver) readChunks(ctx context.Context, chunks crypt.ChunkRange) (sealed []byte, err error) {
+	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(p.size)}
 	timeout := partTimeout + p.getStallTimeout()
-	p.peer.addOutstandingBytes(request.Length)
-	defer p.peer.addOutstandingBytes(-request.Length)
-	err = p.peer.guardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) (err error) {
+	err = p.peer.GuardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) (err error) {
 		_, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil)
 		return err
 	})
@@ -41,10 +42,10 @@ func (p *copyProver) readChunks(ctx context.Context, chunks chunkRange) (sealed 
 }
 
 // fetchProof returns wire.ComputeProof of the peer's bytes of chunks.
-func (p *copyProver) fetchProof(ctx context.Context, chunks chunkRange, nonce []byte) (digest []byte, err error) {
+func (p *copyProver) fetchProof(ctx context.Context, chunks crypt.ChunkRange, nonce []byte) (digest []byte, err error) {
 	if !p.lacksProve.Load() {
-		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: chunks.getSealedOffset(), Length: chunks.getSealedLength(p.size), Nonce: nonce}
-		err = p.peer.guardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
+		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(p.size), Nonce: nonce}
+		err = p.peer.GuardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
 			answer, err := wire.Prove.Call(ctx, caller, request)
 			digest = answer.GetDigest()
 			return err
@@ -61,7 +62,7 @@ func (p *copyProver) fetchProof(ctx context.Context, chunks chunkRange, nonce []
 // checkRandomChunk authenticates one chunk of the copy, and has the peer prove that it is from a synced copy.
 func (p *copyProver) checkRandomChunk(ctx context.Context, cipher *crypt.FileCipher) error {
 	index := rand.Int64N(crypt.CountChunks(p.size))
-	chunks, nonce := chunkRange{index, index + 1}, wire.NewProofNonce()
+	chunks, nonce := crypt.ChunkRange{First: index, End: index + 1}, wire.NewProofNonce()
 	digest, err := p.fetchProof(ctx, chunks, nonce)
 	if err != nil {
 		return err
@@ -71,12 +72,12 @@ func (p *copyProver) checkRandomChunk(ctx context.Context, cipher *crypt.FileCip
 		return err
 	}
 	if _, err := cipher.Open(nil, sealed, index); err != nil || !bytes.Equal(digest, wire.ComputeProof(nonce, sealed)) {
-		return errCorruptCopy
+		return fetch.ErrCorruptCopy
 	}
 	return nil
 }
 
-func (s *uploadSession) newProver(peer *peerState) *copyProver {
+func (s *uploadSession) newProver(peer *health.Peer) *copyProver {
 	return &copyProver{peer: peer, volumeID: s.volumeID, file: s.file, size: s.size}
 }
 
@@ -86,7 +87,7 @@ func (s *uploadSession) fetchProofs(ctx context.Context, target *uploadTarget, n
 	stallTimeout := prover.getStallTimeout()
 	target.expectProgress(stallTimeout)
 	return transferParts(ctx, s.size, nil, func(ctx context.Context, index int64) error {
-		digest, err := prover.fetchProof(ctx, getSegmentChunks(index, s.size), nonce)
+		digest, err := prover.fetchProof(ctx, getPartChunks(index, s.size), nonce)
 		if err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 	return s.fetchProofs(ctx, target, nonce, func(ctx context.Context, index int64, digest []byte) error {
 		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
 			if !bytes.Equal(digest, wire.ComputeProof(nonce, part.data)) {
-				return errCorruptCopy
+				return fetch.ErrCorruptCopy
 			}
 			return nil
 		})
@@ -109,8 +110,8 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 }
 
 // reportIfDamaged tells the leader if err means that a peer's copy is missing or corrupt.
-func (s *uploadSession) reportIfDamaged(peer *peerState, err error) {
-	if isDamaged(err) {
-		s.shard.reports.addReport(classifyDamage(err), copyKey{s.volumeID, s.file.Generation, peer.id}, 0)
+func (s *uploadSession) reportIfDamaged(peer *health.Peer, err error) {
+	if fetch.IsDamaged(err) {
+		s.shard.reports.addReport(classifyDamage(err), copyKey{s.volumeID, s.file.Generation, peer.ID}, 0)
 	}
 }

@@ -49,7 +49,7 @@ func expectConfirm(t *testing.T, g *Gateway, file testFile, expected error) {
 func TestKnownContentIsProvedWithoutReads(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.enableProofs()
-		for seed, size := range []int{0, 1, segmentBytes + 1, maxBufferedBytes + 1} {
+		for seed, size := range []int{0, 1, partBytes + 1, maxBufferedBytes + 1} {
 			file := c.addFile(uint64(seed), size, 1, 2, 3)
 			expectStore(t, g, file, false)
 			// The mock leader refuses a commit that counts a damaged copy.
@@ -97,7 +97,7 @@ func checkConfirm(t *testing.T, hasProofs bool) {
 			c.enableProofs()
 		}
 		c.getGroup = func(peerID uint64) int32 { return int32(min(peerID, 3)) }
-		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*segmentBytes + 1} {
+		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*partBytes + 1} {
 			file, previousBytes := c.addFile(uint64(seed), size, 1, 2, 3, 4), c.countReadBytes()
 			expectConfirm(t, g, file, nil)
 			if readBytes := c.countReadBytes() - previousBytes; hasProofs && readBytes > 3*crypt.SealedChunkSize {
@@ -121,7 +121,7 @@ func TestConfirmRefusesEqualProofsOfWrongBytes(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.enableProofs()
 		c.enableCopyLists()
-		file := c.addFile(1, segmentBytes, 1, 2, 3)
+		file := c.addFile(1, partBytes, 1, 2, 3)
 		for _, peer := range c.peers {
 			peer.setCopy(file.id, make([]byte, file.entry.SealedSize))
 		}

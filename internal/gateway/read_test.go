@@ -68,12 +68,16 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 	t.Parallel()
 	cluster := newMockCluster(1)
 	var files []testFile
-	for seed, size := range []int{0, 1, crypt.ChunkSize, crypt.ChunkSize + 1, segmentBytes, 2*segmentBytes + 12345} {
+	for seed, size := range []int{0, 1, crypt.ChunkSize, crypt.ChunkSize + 1, partBytes, 2*partBytes + 12345} {
 		files = append(files, cluster.addFile(uint64(seed), size, 1))
 	}
-	spooling := cluster.startGateway(t, withoutCache)
-	spooling.responseMemory.limit = 0
-	gateways := []*Gateway{cluster.startGateway(t, withCache), cluster.startGateway(t, withoutCache), spooling}
+	// A gateway without free memory stores whole segments on its disk.
+	exhausted := cluster.startGateway(t, withoutCache)
+	exhausted.reader.ResponseMemory.Limit = 0
+	gateways := []*Gateway{
+		cluster.startGateway(t, withCache), cluster.startGateway(t, withoutCache), exhausted,
+		cluster.startGateway(t, Config{DiskCacheBytes: partBytes}), cluster.startForwardingGateway(t, cluster.startGateway(t, withCache)),
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		file := files[rapid.IntRange(0, len(files)-1).Draw(t, "file")]
 		drawPosition := func(label string) int64 {
@@ -85,7 +89,7 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 			if _, err := readRange(context.Background(), g, file, offset, length); err != nil {
 				t.Fatal(err)
 			}
-			if fetched := cluster.countReadBytes() - before; length >= 0 && fetched > coverBytes(offset, length).countChunks()*crypt.SealedChunkSize {
+			if fetched := cluster.countReadBytes() - before; g != exhausted && length >= 0 && fetched > crypt.CoverBytes(offset, length).CountChunks()*crypt.SealedChunkSize {
 				t.Fatalf("fetched %d bytes for offset %d and length %d", fetched, offset, length)
 			}
 		}
@@ -195,7 +199,7 @@ func TestWholeReadChecksContentHash(t *testing.T) {
 
 func TestUnreachableHoldersFailWithinSeconds(t *testing.T) {
 	runSimulation(t, 12, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 5*segmentBytes, c.ListOnlinePeers()...)
+		file := c.addFile(1, 5*partBytes, c.ListOnlinePeers()...)
 		for _, peer := range c.peers {
 			peer.isPaused.Store(true)
 		}
@@ -236,8 +240,8 @@ func TestSlowUplinkIsNotMistakenForDeadPeer(t *testing.T) {
 	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.peers[0].uplink.Store(50_000)
 		expectRead(t, g, c.addFile(1, 1500_000, 1), nil)
-		if c.countReads() != 6 {
-			t.Errorf("six stripes took %d requests", c.countReads())
+		if fetched := c.countReadBytes(); fetched != crypt.ComputeSealedSize(1500_000) {
+			t.Errorf("%d bytes were fetched; expected each chunk once", fetched)
 		}
 	})
 }
@@ -247,7 +251,6 @@ func TestStalledDiskIsBypassed(t *testing.T) {
 		file := c.addFile(1, 100, 1, 2)
 		c.setHolders(file, []uint64{1}, []uint64{2})
 		c.peers[0].readDelay.Store(int64(time.Hour))
-		g.scheduler.hedgeTokens.Store(0)
 		startedAt := time.Now()
 		expectRead(t, g, file, nil)
 		if elapsed := time.Since(startedAt); elapsed > 500*time.Millisecond {
@@ -316,12 +319,6 @@ func TestStripingBeatsOneUplink(t *testing.T) {
 	})
 }
 
-func TestFullSpoolRefusesLargeRead(t *testing.T) {
-	runSimulation(t, 1, Config{SpoolBytes: 1000}, func(t *testing.T, c *mockCluster, g *Gateway) {
-		expectRead(t, g, c.addFile(1, maxBufferedBytes+1, 1), ErrOverloaded)
-	})
-}
-
 func TestOpenSpoolRemovesOnlySpoolFiles(t *testing.T) {
 	directory := t.TempDir()
 	for _, name := range []string{spoolFilePrefix + "1", "other"} {
@@ -329,7 +326,7 @@ func TestOpenSpoolRemovesOnlySpoolFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := openSpool(directory, 1); err != nil {
+	if _, err := openSpool(directory, nil); err != nil {
 		t.Fatal(err)
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "other" {

@@ -62,12 +62,16 @@ func (u *Upload) releaseMemory() {
 	for _, buffer := range u.buffers {
 		bufferpool.Put(buffer)
 	}
-	u.gateway.uploadMemory.release(u.reservedBytes)
+	u.gateway.uploadMemory.Release(u.reservedBytes)
 	u.data, u.buffers, u.reservedBytes = nil, nil, 0
 }
 
 // Receive reads and hashes a body. sizeHint is its exact length, or -1 if that is unknown.
 func (g *Gateway) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Upload, error) {
+	if err := g.checkUploadBacklog(ctx, sizeHint); err != nil {
+		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		return nil, err
+	}
 	upload := &Upload{gateway: g}
 	upload.referenceCount.Store(1)
 	if err := upload.readBody(ctx, body, sizeHint); err != nil {
@@ -125,7 +129,7 @@ func (u *Upload) growBuffer(sizeHint int64) bool {
 		capacity = max(2*u.Size, initialBodyBytes)
 	}
 	// The reservation covers the plaintext and its sealed parts.
-	if capacity > maxBufferedBytes+1 || !u.gateway.uploadMemory.tryAcquire(2*capacity-u.reservedBytes) {
+	if capacity > maxBufferedBytes+1 || !u.gateway.uploadMemory.TryAcquire(2*capacity-u.reservedBytes) {
 		return false
 	}
 	u.reservedBytes = 2 * capacity

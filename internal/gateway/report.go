@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -32,6 +34,20 @@ type reportQueue struct {
 
 func newReportQueue(shard *shard) *reportQueue {
 	return &reportQueue{shard: shard, changed: make(chan struct{}, 1), pending: map[copyKey]*wire.CopyReport{}}
+}
+
+func classifyDamage(err error) wire.CopyReport_Kind {
+	if link.GetCode(err) == link.CodeNotFound {
+		return wire.CopyReport_KIND_MISSING
+	}
+	return wire.CopyReport_KIND_CORRUPT
+}
+
+// reportDamage tells the leader of a copy that a read found missing or corrupt.
+func (g *Gateway) reportDamage(file *fetch.File, peerID uint64, damage error) {
+	if shard, err := g.getFileShard(g.ctx, file.ID); err == nil {
+		shard.reports.addReport(classifyDamage(damage), copyKey{file.VolumeID, file.Generation, peerID}, 0)
+	}
 }
 
 // addReport replaces any queued report about the same copy.

@@ -71,31 +71,9 @@ func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 	}
 }
 
-func TestStablePenaltyIsLimitedByTheDeadline(t *testing.T) {
-	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		// A chunk takes 0.4 s from the stable holder, and 0.6 s from the other.
-		c.stableHolders = 0b01
-		c.peers[0].spec = &wire.PeerSpec{UplinkBytesPerSecond: crypt.ChunkSize * 10 / 4}
-		c.peers[1].spec = &wire.PeerSpec{UplinkBytesPerSecond: crypt.ChunkSize * 10 / 6}
-		resolved, err := g.resolveFile(t.Context(), c.addFile(1, crypt.ChunkSize, 1, 2).sha256)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for timeLeft, expected := range map[time.Duration]int{-time.Second: 0, time.Second: 0, time.Minute: 1} {
-			fetch := &stripeFetch{fetcher: g.newFetcher(resolved.file), chunks: chunkRange{0, 1}}
-			fetch.deadline = time.Now().Add(timeLeft)
-			if holder, _ := fetch.selectHolder(time.Now()); holder.holderIndex != expected {
-				t.Errorf("the holder is %d with %v left; expected %d", holder.holderIndex, timeLeft, expected)
-			}
-		}
-	})
-}
-
 func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
-		ownerMux := link.NewMux()
-		owner.RegisterHandlers(ownerMux)
-		forwarding := c.startGateway(t, Config{CacheBytes: withCache.CacheBytes, GetCacheOwner: func(uint64) link.Caller { return ownerMux }})
+		forwarding := c.startForwardingGateway(t, owner)
 		seed := uint64(0)
 		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 30_001} {
 			for _, g := range []*Gateway{owner, forwarding} {
@@ -107,9 +85,9 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 			}
 		}
 		c.peers[1].uplink.Store(100_000)
-		expectRead(t, owner, c.addFile(0, 6*segmentBytes, 2), nil)
-		if actual := c.peers[1].lastDeadlineMs.Load(); actual >= 0 {
-			t.Errorf("deadline_ms of a late read's last request is %d; expected a negative value", actual)
+		expectRead(t, owner, c.addFile(0, 6*partBytes, 2), nil)
+		if actual := c.peers[1].lastDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
+			t.Errorf("deadline_ms of a late read's last request is %d; expected %v", actual, link.DeferredDeadline)
 		}
 	})
 }
@@ -130,7 +108,7 @@ func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
 func TestNewRefusesInvalidSizeScale(t *testing.T) {
 	cluster := newMockCluster(0)
 	for _, sizeScale := range []float64{-1, 366, math.NaN()} {
-		if g, err := New(Config{Peers: cluster, Cluster: cluster, SpoolDirectory: t.TempDir(), SizeScale: sizeScale}); err == nil {
+		if g, err := New(Config{Peers: cluster, Cluster: cluster, GetGateway: cluster.getGateway, SpoolDirectory: t.TempDir(), CacheDirectory: t.TempDir(), TombstonePath: t.TempDir() + "/tombstones", SizeScale: sizeScale}); err == nil {
 			g.Close()
 			t.Errorf("New accepted SizeScale %v", sizeScale)
 		}

@@ -110,7 +110,7 @@ func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
 func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, request *wire.AppendFilesRequest, payload []byte) {
 	peer := targets[0].peer
 	var response *wire.AppendFilesResponse
-	callErr := peer.guardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+	callErr := peer.CallWrite(ctx, int64(len(payload)), partTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		response, _, err = wire.AppendFiles.CallWithPayload(ctx, caller, request, payload)
 		if err == nil && len(response.Statuses) != len(targets) {
 			err = fmt.Errorf("the response has %d statuses for %d files", len(response.Statuses), len(targets))
@@ -124,10 +124,10 @@ func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, re
 			if err = response.Statuses[index].DecodeError(); err == nil {
 				writtenBytes += session.file.SealedSize
 			} else {
-				err = fmt.Errorf("peer %016x: %w", peer.id, err)
+				err = fmt.Errorf("peer %016x: %w", peer.ID, err)
 			}
 		}
 		session.finishTarget(targets[index], err)
 	}
-	peer.scheduler.gateway.metrics.writtenBytes.Add(float64(writtenBytes))
+	a.sessions[0].gateway.metrics.writtenBytes.Add(float64(writtenBytes))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 )
 
 type targetState = int32
@@ -17,7 +19,7 @@ const (
 )
 
 type uploadTarget struct {
-	peer                 *peerState
+	peer                 *health.Peer
 	placement            uint32
 	hasCopy              bool
 	group, zone, network int32
@@ -38,6 +40,7 @@ type uploadTarget struct {
 
 func (t *uploadTarget) markRunning() {
 	t.startedAt = time.Now()
+	t.peer.RecordUpload()
 	t.expectProgress(writeStallTimeout)
 	t.state.Store(targetRunning)
 }
@@ -47,9 +50,10 @@ func (t *uploadTarget) expectProgress(timeout time.Duration) {
 	t.progressDeadline.Store(&deadline)
 }
 
+// isStalled is false for a target that is only busy with other writes, because a replacement would add to the load.
 func (t *uploadTarget) isStalled(now time.Time) bool {
-	return now.After(*t.progressDeadline.Load()) ||
-		t.peer.checkSilence(now, t.startedAt) > max(targetSilenceTimeout, 2*t.peer.scheduler.getProbeDelay())
+	return now.After(*t.progressDeadline.Load()) && !t.peer.IsAcceptingWrites(now, writeStallTimeout) ||
+		t.peer.CheckSilence(now, t.startedAt) > max(targetSilenceTimeout, 2*t.peer.GetProbeDelay())
 }
 
 // spread counts distinct churn groups, time zones and networks.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -37,7 +38,7 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 		return false, errors.New("upload is closed")
 	}
 	startedAt, id := time.Now(), g.key.ComputeFileID(upload.SHA256)
-	release, err := g.admitUpload(ctx)
+	release, err := g.admitUpload(ctx, upload.Size)
 	if err != nil {
 		return false, err
 	}
@@ -165,7 +166,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
 	return &wire.BeginUploadRequest{
 		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
-		LatePeerIds: s.gateway.scheduler.latePeers.listLatePeers(time.Now()),
+		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()),
 	}
 }
 
@@ -215,13 +216,13 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 	s.renewedAt = time.Now()
 	s.rule.zoneCount, s.rule.networkCount = int(answer.ZoneCount), int(answer.NetworkCount)
 	for _, offered := range answer.Targets {
-		index := slices.IndexFunc(s.targets, func(t *uploadTarget) bool { return t.peer.id == offered.PeerId })
+		index := slices.IndexFunc(s.targets, func(t *uploadTarget) bool { return t.peer.ID == offered.PeerId })
 		if index < 0 {
 			index, s.targets = len(s.targets), append(s.targets, nil)
 		}
 		// A new placement number supersedes the peer's earlier one, so that no peer counts twice.
 		if s.targets[index] == nil || s.targets[index].placement != offered.Placement {
-			s.targets[index] = &uploadTarget{peer: s.gateway.scheduler.getPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
+			s.targets[index] = &uploadTarget{peer: s.gateway.health.GetPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
 		}
 		target := s.targets[index]
 		target.verifyOnly.Store(offered.VerifyOnly)
@@ -333,8 +334,8 @@ func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTa
 			if remaining == deficit {
 				continue
 			}
-			predicted := target.peer.estimateFetch(time.Now(), s.file.SealedSize)
-			rank := []int64{1, int64(predicted.tier), int64(remaining), int64(convertSeconds(predicted.drawCost()))}
+			predicted := target.peer.EstimateRead(time.Now(), health.Urgent)
+			rank := []int64{1, int64(predicted.Tier), int64(remaining), int64(predicted.PredictTime(s.file.SealedSize))}
 			if target.hasCopy {
 				rank[0] = 0
 			}
@@ -355,8 +356,8 @@ func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTa
 func (s *uploadSession) addFailedPeers(targets []*uploadTarget) bool {
 	previousCount := len(s.failedPeerIDs)
 	for _, target := range targets {
-		if !slices.Contains(s.failedPeerIDs, target.peer.id) {
-			s.failedPeerIDs = append(s.failedPeerIDs, target.peer.id)
+		if !slices.Contains(s.failedPeerIDs, target.peer.ID) {
+			s.failedPeerIDs = append(s.failedPeerIDs, target.peer.ID)
 		}
 	}
 	return len(s.failedPeerIDs) > previousCount
@@ -394,7 +395,7 @@ func (s *uploadSession) reportSyncedTargets() (isWriting bool) {
 		switch state := target.state.Load(); {
 		case state == targetSynced && !target.isRecorded:
 			target.isRecorded = true
-			s.shard.reports.addReport(wire.CopyReport_KIND_STORED, copyKey{s.volumeID, s.file.Generation, target.peer.id}, target.placement)
+			s.shard.reports.addReport(wire.CopyReport_KIND_STORED, copyKey{s.volumeID, s.file.Generation, target.peer.ID}, target.placement)
 		case state == targetRunning:
 			isWriting = true
 		}

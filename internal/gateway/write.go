@@ -13,12 +13,17 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
+	// A part is the unit of appends and proofs: 1 MiB of a file, aligned.
+	partChunks = wire.PartSize / crypt.SealedChunkSize
+	partBytes  = partChunks * crypt.ChunkSize
 	// partWindow is the number of parts of one file that are in flight to or from one peer.
 	partWindow = 3
 	// partTimeout bounds one append to a peer that still answers probes.
@@ -26,6 +31,14 @@ const (
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func getPartChunks(index, fileSize int64) crypt.ChunkRange {
+	return crypt.CoverBytes(index*partBytes, 1).ExtendTo(partChunks, fileSize)
+}
+
+func countParts(fileSize int64) int64 {
+	return (crypt.CountChunks(fileSize) + partChunks - 1) / partChunks
+}
 
 // sealedPart is the payload of one append.
 type sealedPart struct {
@@ -48,9 +61,9 @@ type sealer struct {
 func newSealer(upload *Upload, id crypt.FileID) *sealer {
 	s := &sealer{upload: upload, cipher: upload.gateway.key.NewFileCipher(id, upload.Size)}
 	if upload.spooled == nil {
-		for index := range countSegments(upload.Size) {
+		for index := range countParts(upload.Size) {
 			s.parts = append(s.parts, sync.OnceValue(func() sealedPart {
-				part := s.sealPart(sliceChunk(upload.data, index, segmentBytes), index)
+				part := s.sealPart(upload.data[index*partBytes:min((index+1)*partBytes, upload.Size)], index)
 				upload.adoptBuffer(part.data)
 				return part
 			}))
@@ -62,7 +75,7 @@ func newSealer(upload *Upload, id crypt.FileID) *sealer {
 // sealPart returns a part whose data is from bufferpool.
 func (s *sealer) sealPart(plain []byte, index int64) sealedPart {
 	buffer := bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))
-	return newSealedPart(s.cipher.Seal(buffer[:0], plain, index*segmentChunks))
+	return newSealedPart(s.cipher.Seal(buffer[:0], plain, index*partChunks))
 }
 
 // usePart passes a part to use, which must not retain it.
@@ -75,9 +88,9 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 		return err
 	}
 	defer buffers.Release(wire.PartSize)
-	chunks := getSegmentChunks(index, s.upload.Size)
-	plain := bufferpool.Get(int(chunks.getPlainLength(s.upload.Size)))
-	if err := s.upload.spooled.readBlocks(plain, chunks.getPlainOffset()); err != nil {
+	chunks := getPartChunks(index, s.upload.Size)
+	plain := bufferpool.Get(int(chunks.GetPlainLength(s.upload.Size)))
+	if err := s.upload.spooled.readBlocks(plain, chunks.GetPlainOffset()); err != nil {
 		return err
 	}
 	part := s.sealPart(plain, index)
@@ -89,7 +102,7 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(sealedPart) 
 // transferParts calls transfer for each part of a file, partWindow at a time, until one fails. While isYielding,
 // which may be nil, is set, it transfers one part at a time.
 func transferParts(ctx context.Context, fileSize int64, isYielding *atomic.Bool, transfer func(ctx context.Context, index int64) error) error {
-	partCount := countSegments(fileSize)
+	partCount := countParts(fileSize)
 	if partCount == 1 {
 		return transfer(ctx, 0)
 	}
@@ -114,7 +127,7 @@ func transferParts(ctx context.Context, fileSize int64, isYielding *atomic.Bool,
 
 // copyWriter appends one file's parts to one peer.
 type copyWriter struct {
-	peer                   *peerState
+	peer                   *health.Peer
 	volumeID, writerID     uint64
 	placement              uint32
 	file                   *wire.FileEntry
@@ -122,7 +135,7 @@ type copyWriter struct {
 	isSynced               atomic.Bool
 }
 
-func newCopyWriter(peer *peerState, volumeID uint64, placement uint32, file *wire.FileEntry) *copyWriter {
+func newCopyWriter(peer *health.Peer, volumeID uint64, placement uint32, file *wire.FileEntry) *copyWriter {
 	return &copyWriter{peer: peer, volumeID: volumeID, writerID: rand.Uint64(), placement: placement, file: file}
 }
 
@@ -135,7 +148,7 @@ func (w *copyWriter) appendPart(ctx context.Context, index int64, part sealedPar
 	if w.isBackground {
 		timeout = backgroundPartTimeout
 	}
-	return w.peer.guardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) error {
+	return w.peer.CallWrite(ctx, int64(len(part.data)), timeout, func(ctx context.Context, caller link.Caller) error {
 		if w.isBackground {
 			caller = link.WithBackground(caller)
 		}
@@ -150,7 +163,7 @@ func (w *copyWriter) appendPart(ctx context.Context, index int64, part sealedPar
 // checkSynced is called after every part was appended.
 func (w *copyWriter) checkSynced() error {
 	if !w.isSynced.Load() {
-		return fmt.Errorf("peer %016x accepted every part but did not confirm the file", w.peer.id)
+		return fmt.Errorf("peer %016x accepted every part but did not confirm the file", w.peer.ID)
 	}
 	return nil
 }
@@ -188,7 +201,7 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	}
 	damage := s.verifyCopy(ctx, target)
 	err := damage
-	if isDamaged(damage) && !target.verifyOnly.Load() {
+	if fetch.IsDamaged(damage) && !target.verifyOnly.Load() {
 		err = s.rewriteCopy(ctx, target)
 	}
 	if err != nil {

@@ -160,10 +160,10 @@ func TestCancelledUploadLeavesSharedAppendRunning(t *testing.T) {
 		}
 		uploads.Wait()
 		time.Sleep(time.Second)
-		if !g.uploadMemory.tryAcquire(uploadMemoryBytes) {
+		if !g.uploadMemory.TryAcquire(uploadMemoryBytes) {
 			t.Error("upload memory is still reserved")
 		}
-		g.uploadMemory.release(uploadMemoryBytes)
+		g.uploadMemory.Release(uploadMemoryBytes)
 	})
 }
 
@@ -193,7 +193,7 @@ func TestLargeUploadFavorsTheLeadingTargets(t *testing.T) {
 						return peer.handleAppend(ctx, request, payload)
 					})
 				}
-				file, startedAt := c.generateFile(1, partCount*segmentBytes), time.Now()
+				file, startedAt := c.generateFile(1, partCount*partBytes), time.Now()
 				expectStore(t, g, file, true)
 				elapsed := time.Since(startedAt)
 				t.Logf("acknowledged after %v", elapsed)

@@ -1,8 +1,8 @@
 // Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
 // and the HTTP API.
 //
-// A gateway's data directory holds only a cached directory, tombstones that other gateways have too, spooled bodies and
-// chart samples, so it can be wiped between runs.
+// A gateway's data directory holds only a cached directory, tombstones that other gateways have too, cached segments,
+// spooled bodies and chart samples, so it can be wiped between runs.
 package gatewayd
 
 import (
@@ -39,6 +39,8 @@ import (
 const (
 	// DefaultCacheBytes is the default of --cache-bytes.
 	DefaultCacheBytes = 256 << 20
+	// DefaultDiskCacheBytes is the default of --disk-cache-bytes.
+	DefaultDiskCacheBytes = 16 << 30
 	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
@@ -62,10 +64,10 @@ type Config struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	Cluster            *identity.ClusterFile
-	// CacheBytes is the size of the content cache. Zero disables it.
-	CacheBytes int64
-	// PartitionCache caches each file on one gateway, once there are three. With six it halves the bytes read from peers
-	// and costs a fifth of the throughput, so turn it off only if CPU is the limit. See journal/gateway-topology.md.
+	// CacheBytes and DiskCacheBytes are the sizes of the caches in memory and on disk. Zero disables each.
+	CacheBytes, DiskCacheBytes int64
+	// PartitionCache caches each block on one gateway, so that the caches add up. Without it, no byte passes between
+	// gateways, and peers send more. Turn it off only if each cache holds the popular files; see journal/gateway-topology.md.
 	PartitionCache bool
 	MaxFileBytes   int64
 	PublicRead     bool
@@ -147,7 +149,6 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	}
 	defer files.Close()
 	files.RegisterHandlers(mux)
-	wire.GetPeerReads.Handle(mux, files.GetPeerReads)
 	d.names = names.New(names.Config{
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
 	})
@@ -170,9 +171,10 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 	config := gateway.Config{
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
 		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, TombstonePath: filepath.Join(d.config.DataDirectory, "tombstones"),
-		CacheBytes: d.config.CacheBytes, MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
+		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
+		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
 	}
-	if d.config.PartitionCache && d.config.CacheBytes > 0 {
+	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
 	}
 	return gateway.New(config)

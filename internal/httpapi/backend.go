@@ -13,8 +13,8 @@ type Backend interface {
 	// Put stores body, whose length is sizeHint, or unknown when that is -1. It stores nothing if verify fails.
 	Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error)
 	Stat(ctx context.Context, sha256 [32]byte) (size int64, err error)
-	// Read returns verified bytes. A length of -1 means the rest of the file.
-	Read(ctx context.Context, sha256 [32]byte, offset, length int64) (Content, error)
+	// Read returns verified bytes. A length of -1 means the rest of the file. With isPlayer, it may return a prefix.
+	Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error)
 	// Delete succeeds for an unknown file.
 	Delete(ctx context.Context, sha256 [32]byte) error
 	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, copies []*wire.Copy, err error)
@@ -56,8 +56,8 @@ func (b gatewayBackend) Put(ctx context.Context, body io.Reader, sizeHint int64,
 	return StoredFile{SHA256: upload.SHA256, Size: upload.Size, Created: created}, err
 }
 
-func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, length int64) (Content, error) {
-	content, err := b.Gateway.Read(ctx, sha256, offset, length)
+func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error) {
+	content, err := b.ReadRange(ctx, sha256, offset, length, isPlayer)
 	if err != nil {
 		return Content{}, err
 	}

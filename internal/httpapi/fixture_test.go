@@ -94,7 +94,10 @@ func (b *memoryBackend) Stat(_ context.Context, hash [32]byte) (int64, error) {
 	return int64(len(content)), err
 }
 
-func (b *memoryBackend) Read(_ context.Context, hash [32]byte, offset, length int64) (Content, error) {
+func (b *memoryBackend) Read(_ context.Context, hash [32]byte, offset, length int64, isPlayer bool) (Content, error) {
+	if isPlayer {
+		length = min(length, 2<<20-offset%(1<<20))
+	}
 	content, err := b.findFile(hash)
 	if err != nil {
 		return Content{}, err

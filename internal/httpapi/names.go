@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
@@ -64,7 +65,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 		},
 		"objects": {
 			allow:  "GET, HEAD, PUT, DELETE",
-			get:    define("read_object", readPermission, h.serveObjectRead),
+			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
 			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
 			delete: define("delete_object", permissionWrite, h.serveObjectDeletion),
 		},

@@ -44,12 +44,13 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 	}
 	var body io.WriterTo
 	if request.Method == http.MethodGet && selected.Length > 0 {
-		content, err := h.config.Names.Files.Read(request.Context(), [32]byte(object.Sha256), selected.Offset, selected.Length)
+		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
+		content, err := h.config.Names.Files.ReadRange(request.Context(), [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
 		if err != nil {
 			return 0, err
 		}
 		defer content.Close()
-		body = content
+		body, selected.Length = content, content.Length
 	}
 	h.setFileHeaders(header, entityTag, selected.Length)
 	setObjectHeaders(header, describeObject(current.name, object))

@@ -41,7 +41,7 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 	conditionStatus := current.getValidators().EvaluateConditions(request.Header, "")
 	rangeHeader := current.getEffectiveRange(current.getValidators())
 	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
-		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
+		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, 0)
 	}
 	size, err := h.config.Backend.Stat(request.Context(), current.sha256)
 	if err != nil {
@@ -62,14 +62,16 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 	case err != nil:
 		return 0, err
 	case status == http.StatusPartialContent:
-		return h.sendContent(current, entityTag, selected, selected.FormatContentRange(size))
+		return h.sendContent(current, entityTag, selected, size)
 	}
-	return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, "")
+	return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, 0)
 }
 
-// sendContent answers 206 when contentRange is set, and otherwise 200.
-func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, contentRange string) (int, error) {
-	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.Offset, selected.Length)
+// sendContent answers 200 if selected.Length is -1, and otherwise 206 for a file of size bytes.
+func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, size int64) (int, error) {
+	isPartial := selected.Length >= 0
+	isPlayer := isPartial && httpheader.IsPlayerRange(current.request)
+	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.Offset, selected.Length, isPlayer)
 	if err != nil {
 		return 0, err
 	}
@@ -80,8 +82,8 @@ func (h *Handler) sendContent(current exchange, entityTag string, selected httph
 	if content.CacheHit {
 		header["X-Cache"] = cacheHitValue
 	}
-	if contentRange != "" {
-		status, header["Content-Range"] = http.StatusPartialContent, []string{contentRange}
+	if selected.Length = content.Length; isPartial {
+		status, header["Content-Range"] = http.StatusPartialContent, []string{selected.FormatContentRange(size)}
 	}
 	if content.Length == 0 {
 		return h.writeHeader(current, status), nil
@@ -91,7 +93,7 @@ func (h *Handler) sendContent(current exchange, entityTag string, selected httph
 
 // selectRange applies rangeHeader, which may be empty, to a file of size bytes. status is 200 or 206.
 func (e exchange) selectRange(rangeHeader string, size int64) (selected httpheader.Range, status int, err error) {
-	if selected, status = httpheader.SelectResponseRange(e.request.Header, rangeHeader, size); status == http.StatusRequestedRangeNotSatisfiable {
+	if selected, status = httpheader.SelectRange(rangeHeader, size); status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(size))
 		err = newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
 	}

@@ -10,6 +10,9 @@ import (
 	"strings"
 )
 
+// PlayerParameter is the query parameter with which a client promises to ask for the rest of a shortened range.
+const PlayerParameter = "player"
+
 // Range is a part of a file.
 type Range struct{ Offset, Length int64 }
 
@@ -53,24 +56,15 @@ func SelectRange(header string, size int64) (selected Range, status int) {
 	return wholeFile, http.StatusOK
 }
 
-// A media player's open-ended range ends at the last multiple of mediaRangeAlignment within maxMediaRangeBytes, so that
-// its next one covers whole cache segments.
-const (
-	maxMediaRangeBytes  = 2 << 20
-	mediaRangeAlignment = 1 << 20
-)
-
-// SelectResponseRange is SelectRange, except that it shortens a browser's "bytes=N-" for a video or
-// audio element, since no body starts before all of it is verified. RFC 9110, section 15.3.7, allows that, and media
-// players request the rest. Download tools take the response for the whole remainder, so their ranges stay complete.
-func SelectResponseRange(header http.Header, rangeHeader string, size int64) (selected Range, status int) {
-	selected, status = SelectRange(rangeHeader, size)
-	if status == http.StatusPartialContent && strings.HasSuffix(rangeHeader, "-") && selected.Length > maxMediaRangeBytes {
-		if destination := header.Get("Sec-Fetch-Dest"); destination == "video" || destination == "audio" {
-			selected.Length = maxMediaRangeBytes - selected.Offset%mediaRangeAlignment
-		}
+// IsPlayerRange reports whether a request's "bytes=N-" may be answered with a prefix, since no body starts before all
+// of it is verified. RFC 9110, section 15.3.7, allows that, and media players request the rest. Download tools take
+// the response for the whole remainder, so only a browser's media element or the parameter player=true qualifies.
+func IsPlayerRange(request *http.Request) bool {
+	if !strings.HasSuffix(request.Header.Get("Range"), "-") {
+		return false
 	}
-	return selected, status
+	destination := request.Header.Get("Sec-Fetch-Dest")
+	return destination == "video" || destination == "audio" || request.URL.Query().Get(PlayerParameter) == "true"
 }
 
 // parseRange clamps one range to the file. The length of an unsatisfiable range is not positive.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/admission"
 )
 
 // watchDelay is how long a request runs before a goroutine watches for its client to leave.
@@ -63,7 +65,7 @@ func (l *readLoop) serveRequests(first *http.Request) {
 
 // serveRequest reports whether the connection can serve another request.
 func (l *readLoop) serveRequest(request *http.Request) bool {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(admission.WithClient(context.Background(), l.conn.RemoteAddr()))
 	defer cancel()
 	*request, l.cancelRequest = *request.WithContext(ctx), cancel
 	l.response.reset(request.Method == http.MethodHead)

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
@@ -83,7 +84,7 @@ func New(config Config) *Server {
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
+			return context.WithValue(admission.WithClient(ctx, conn.RemoteAddr()), connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
 	}

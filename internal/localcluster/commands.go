@@ -45,6 +45,9 @@ func (c *Cluster) defineNodes() error {
 		if c.options.GatewayCacheBytes != 0 {
 			flags = append(flags, fmt.Sprintf("--cache-bytes=%d", max(c.options.GatewayCacheBytes, 0)))
 		}
+		if c.options.GatewayDiskCacheBytes != 0 {
+			flags = append(flags, fmt.Sprintf("--disk-cache-bytes=%d", max(c.options.GatewayDiskCacheBytes, 0)))
+		}
 		if c.options.PeerDelay > 0 {
 			flags = append(flags, "--peer-send-delay="+c.options.PeerDelay.String())
 		}

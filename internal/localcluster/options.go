@@ -45,6 +45,8 @@ type Options struct {
 	// GatewayCacheBytes is the size of each gateway's cache. Zero is the gateway's default; NoGatewayCache
 	// disables the cache. It is not stored.
 	GatewayCacheBytes int64
+	// GatewayDiskCacheBytes is the same for the disk cache. Zero follows NoGatewayCache in GatewayCacheBytes.
+	GatewayDiskCacheBytes int64
 	// PublicRead allows file reads without a token. It is not stored.
 	PublicRead bool
 	// PeerDelay is added to each round trip between a gateway and a peer. It is not stored. Gateways apply it, because

@@ -60,7 +60,7 @@ func (OSFileSystem) SyncDirectory(path string) error { return fsutil.SyncDirecto
 
 // GetFreeBytes implements FileSystem.
 func (OSFileSystem) GetFreeBytes(path string) (int64, error) {
-	freeBytes, _, err := GetDiskSpace(path)
+	freeBytes, _, err := fsutil.GetDiskSpace(path)
 	return freeBytes, err
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 // A peer leaves 1/freeSpaceDivisor of its disk, at most maxKeptFreeBytes, to the computer's other programs.
@@ -23,7 +23,7 @@ var errDirectoryReturned = errors.New("the data directory has returned as other 
 
 // getDiskBytes returns the size of the disk that has directory, or 0 if that is unknown.
 func getDiskBytes(directory string) int64 {
-	_, totalBytes, _ := pack.GetDiskSpace(directory)
+	_, totalBytes, _ := fsutil.GetDiskSpace(directory)
 	return totalBytes
 }
 

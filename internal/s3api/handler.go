@@ -148,7 +148,13 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 			return nil, err
 		}
 	}
-	if e.signature, err = h.verifier.verifyRequest(request, e.query, now); err != nil {
+	e.signature, err = h.verifier.verifyRequest(request, e.query, now)
+	if err != nil && isRead && e.query.Has(httpheader.PlayerParameter) {
+		// The parameter changes no authority, so a visitor may append it to a link.
+		delete(e.query, httpheader.PlayerParameter)
+		e.signature, err = h.verifier.verifyRequest(request, e.query, now)
+	}
+	if err != nil {
 		return nil, err
 	}
 	moveQueryToHeaders(e.query, request.Header)

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/httpheader"
 )
 
 type level uint8
@@ -28,7 +30,7 @@ type operation struct {
 
 func (h *Handler) listOperations() []operation {
 	const get, head, put, post, remove = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
-	readParameters := []string{"versionId", "partNumber"}
+	readParameters := []string{"versionId", "partNumber", httpheader.PlayerParameter}
 	for parameter := range responseOverrides {
 		readParameters = append(readParameters, parameter)
 	}

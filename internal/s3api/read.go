@@ -63,7 +63,7 @@ func (e *exchange) selectBytes(object *names.Object) (selected selection, err er
 		return e.selectPart(object)
 	}
 	rangeHeader := validators.GetEffectiveRange(header)
-	selected.Range, selected.status = httpheader.SelectResponseRange(header, rangeHeader, object.Size)
+	selected.Range, selected.status = httpheader.SelectRange(rangeHeader, object.Size)
 	if selected.status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
 		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)
@@ -107,10 +107,12 @@ func (h *Handler) getObject(e *exchange) error {
 		}
 		var content *gateway.Content
 		if e.request.Method == http.MethodGet && selected.Length > 0 {
-			if content, err = h.Files.Read(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length); err != nil {
+			isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
+			if content, err = h.Files.ReadRange(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer); err != nil {
 				return err
 			}
 			defer content.Close()
+			selected.Length = content.Length
 		}
 		e.setObjectHeaders(object, selected)
 		if content == nil {

@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadSegmentRequest_Kind int32
+
+const (
+	ReadSegmentRequest_KIND_UNSPECIFIED ReadSegmentRequest_Kind = 0
+	// A part of a long download.
+	ReadSegmentRequest_KIND_BULK ReadSegmentRequest_Kind = 1
+	// The response may be a prefix, and the owner reads ahead.
+	ReadSegmentRequest_KIND_PLAYER ReadSegmentRequest_Kind = 2
+	// The owner only starts to read the range. The response has no payload.
+	ReadSegmentRequest_KIND_READ_AHEAD ReadSegmentRequest_Kind = 3
+)
+
+// Enum value maps for ReadSegmentRequest_Kind.
+var (
+	ReadSegmentRequest_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_BULK",
+		2: "KIND_PLAYER",
+		3: "KIND_READ_AHEAD",
+	}
+	ReadSegmentRequest_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_BULK":        1,
+		"KIND_PLAYER":      2,
+		"KIND_READ_AHEAD":  3,
+	}
+)
+
+func (x ReadSegmentRequest_Kind) Enum() *ReadSegmentRequest_Kind {
+	p := new(ReadSegmentRequest_Kind)
+	*p = x
+	return p
+}
+
+func (x ReadSegmentRequest_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadSegmentRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_gateway_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadSegmentRequest_Kind) Type() protoreflect.EnumType {
+	return &file_wire_gateway_proto_enumTypes[0]
+}
+
+func (x ReadSegmentRequest_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadSegmentRequest_Kind.Descriptor instead.
+func (ReadSegmentRequest_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // WatchPresenceRequest waits up to a heartbeat interval for changes to the gateway's connected peers.
 type WatchPresenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -516,7 +571,7 @@ func (x *LastSeenResponse) GetAbsenceMs() int64 {
 	return 0
 }
 
-// ReadSegmentRequest asks the gateway that caches a file for plaintext within one aligned 1 MiB segment.
+// ReadSegmentRequest asks the owner of a block for plaintext within it. Release 1 accepts at most 1 MiB.
 // The response's payload is the bytes.
 type ReadSegmentRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -524,9 +579,14 @@ type ReadSegmentRequest struct {
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// ReadRequest.deadline_ms of the client's read, of which the segment is a part.
-	ReadDeadlineMs int32 `protobuf:"zigzag32,4,opt,name=read_deadline_ms,json=readDeadlineMs,proto3" json:"read_deadline_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReadDeadlineMs int32                   `protobuf:"zigzag32,4,opt,name=read_deadline_ms,json=readDeadlineMs,proto3" json:"read_deadline_ms,omitempty"`
+	Kind           ReadSegmentRequest_Kind `protobuf:"varint,5,opt,name=kind,proto3,enum=holdfast.wire.ReadSegmentRequest_Kind" json:"kind,omitempty"`
+	// True if earlier parts of the read were fetched, so that it is not refused.
+	IsContinuation bool `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
+	// A hash of the client's address.
+	ClientId      uint32 `protobuf:"fixed32,7,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSegmentRequest) Reset() {
@@ -587,6 +647,72 @@ func (x *ReadSegmentRequest) GetReadDeadlineMs() int32 {
 	return 0
 }
 
+func (x *ReadSegmentRequest) GetKind() ReadSegmentRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ReadSegmentRequest_KIND_UNSPECIFIED
+}
+
+func (x *ReadSegmentRequest) GetIsContinuation() bool {
+	if x != nil {
+		return x.IsContinuation
+	}
+	return false
+}
+
+func (x *ReadSegmentRequest) GetClientId() uint32 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+type ReadSegmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True if the payload is the whole file, and its SHA-256 was checked.
+	IsHashed      bool `protobuf:"varint,1,opt,name=is_hashed,json=isHashed,proto3" json:"is_hashed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSegmentResponse) Reset() {
+	*x = ReadSegmentResponse{}
+	mi := &file_wire_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSegmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSegmentResponse) ProtoMessage() {}
+
+func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSegmentResponse.ProtoReflect.Descriptor instead.
+func (*ReadSegmentResponse) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadSegmentResponse) GetIsHashed() bool {
+	if x != nil {
+		return x.IsHashed
+	}
+	return false
+}
+
 var File_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_wire_gateway_proto_rawDesc = "" +
@@ -630,12 +756,22 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10LastSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
 	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\x86\x01\n" +
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xdb\x02\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12(\n" +
-	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMs\x12:\n" +
+	"\x04kind\x18\x05 \x01(\x0e2&.holdfast.wire.ReadSegmentRequest.KindR\x04kind\x12'\n" +
+	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\x12\x1b\n" +
+	"\tclient_id\x18\a \x01(\aR\bclientId\"Q\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tKIND_BULK\x10\x01\x12\x0f\n" +
+	"\vKIND_PLAYER\x10\x02\x12\x13\n" +
+	"\x0fKIND_READ_AHEAD\x10\x03\"2\n" +
+	"\x13ReadSegmentResponse\x12\x1b\n" +
+	"\tis_hashed\x18\x01 \x01(\bR\bisHashedB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once
@@ -649,32 +785,36 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 	return file_wire_gateway_proto_rawDescData
 }
 
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_gateway_proto_goTypes = []any{
-	(*WatchPresenceRequest)(nil),  // 0: holdfast.wire.WatchPresenceRequest
-	(*WatchPresenceResponse)(nil), // 1: holdfast.wire.WatchPresenceResponse
-	(*PeerPresence)(nil),          // 2: holdfast.wire.PeerPresence
-	(*CopyFilesRequest)(nil),      // 3: holdfast.wire.CopyFilesRequest
-	(*CopyFilesResponse)(nil),     // 4: holdfast.wire.CopyFilesResponse
-	(*LastSeenRequest)(nil),       // 5: holdfast.wire.LastSeenRequest
-	(*LastSeenResponse)(nil),      // 6: holdfast.wire.LastSeenResponse
-	(*ReadSegmentRequest)(nil),    // 7: holdfast.wire.ReadSegmentRequest
-	nil,                           // 8: holdfast.wire.CopyFilesResponse.Sha256Entry
-	(*PeerSpec)(nil),              // 9: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 10: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 11: holdfast.wire.FileEntry
+	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
+	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
+	(*WatchPresenceResponse)(nil), // 2: holdfast.wire.WatchPresenceResponse
+	(*PeerPresence)(nil),          // 3: holdfast.wire.PeerPresence
+	(*CopyFilesRequest)(nil),      // 4: holdfast.wire.CopyFilesRequest
+	(*CopyFilesResponse)(nil),     // 5: holdfast.wire.CopyFilesResponse
+	(*LastSeenRequest)(nil),       // 6: holdfast.wire.LastSeenRequest
+	(*LastSeenResponse)(nil),      // 7: holdfast.wire.LastSeenResponse
+	(*ReadSegmentRequest)(nil),    // 8: holdfast.wire.ReadSegmentRequest
+	(*ReadSegmentResponse)(nil),   // 9: holdfast.wire.ReadSegmentResponse
+	nil,                           // 10: holdfast.wire.CopyFilesResponse.Sha256Entry
+	(*PeerSpec)(nil),              // 11: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 12: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 13: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
-	2,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	9,  // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	10, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	11, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	8,  // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
+	11, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	12, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	13, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	10, // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	0,  // 5: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -688,13 +828,14 @@ func file_wire_gateway_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_gateway_proto_goTypes,
 		DependencyIndexes: file_wire_gateway_proto_depIdxs,
+		EnumInfos:         file_wire_gateway_proto_enumTypes,
 		MessageInfos:      file_wire_gateway_proto_msgTypes,
 	}.Build()
 	File_wire_gateway_proto = out.File

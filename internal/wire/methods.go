@@ -34,7 +34,7 @@ var (
 	WatchPresence = link.Method[WatchPresenceRequest, WatchPresenceResponse]{ID: 50, Name: "WatchPresence"}
 	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
 	GetLastSeen   = link.Method[LastSeenRequest, LastSeenResponse]{ID: 52, Name: "GetLastSeen"}
-	ReadSegment   = link.Method[ReadSegmentRequest, Empty]{ID: 55, Name: "ReadSegment"}
+	ReadSegment   = link.Method[ReadSegmentRequest, ReadSegmentResponse]{ID: 55, Name: "ReadSegment"}
 )
 
 // Probe checks that a server is running. Any response counts, so a server needs no handler for it.

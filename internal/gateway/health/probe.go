@@ -1,6 +1,7 @@
-package gateway
+package health
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -19,13 +20,13 @@ const (
 	// reprobeInterval is the least time between probes of a peer that stays silent.
 	reprobeInterval = 500 * time.Millisecond
 
-	// A guarded call is checked every guardInterval, and fails once its peer is silent for silenceTimeout.
-	guardInterval  = 50 * time.Millisecond
-	silenceTimeout = 3 * time.Second
+	guardInterval = 50 * time.Millisecond
+	// SilenceTimeout is the silence after which a call fails.
+	SilenceTimeout = 3 * time.Second
 )
 
-// recordResult updates the peer's liveness from a call that the gateway did not cancel.
-func (p *peerState) recordResult(now time.Time, err error) {
+// RecordResult updates the peer's liveness from a call that the gateway did not cancel.
+func (p *Peer) RecordResult(now time.Time, err error) {
 	code := link.GetCode(err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -38,29 +39,32 @@ func (p *peerState) recordResult(now time.Time, err error) {
 }
 
 // startSilence does nothing if the peer is already silent.
-func (p *peerState) startSilence(now time.Time) { p.silentSince.CompareAndSwap(nil, new(now)) }
+func (p *Peer) startSilence(now time.Time) { p.silentSince.CompareAndSwap(nil, new(now)) }
 
-// penalize ranks the peer behind the healthy holders for a time.
-func (p *peerState) penalize(duration time.Duration) {
+// Penalize ranks the peer behind the healthy holders for a time.
+func (p *Peer) Penalize(duration time.Duration) {
 	until := time.Now().Add(duration)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if current := p.penalizedUntil.Load(); current == nil || until.After(*current) {
-		p.penalizedUntil.Store(&until)
+	if until.After(p.penalizedUntil) {
+		p.penalizedUntil = until
 	}
 }
 
-// checkSilence probes the peer if a call that began at startedAt has heard nothing from it for the probe delay.
+// GetProbeDelay returns the silence after which the peer is probed, which is also its time to answer.
+func (p *Peer) GetProbeDelay() time.Duration { return p.table.getProbeDelay() }
+
+// CheckSilence probes the peer if a call that began at startedAt has heard nothing from it for the probe delay.
 // It returns for how long probes have gone unanswered during that call.
-func (p *peerState) checkSilence(now, startedAt time.Time) time.Duration {
-	if now.Sub(startedAt) >= p.scheduler.getProbeDelay() {
+func (p *Peer) CheckSilence(now, startedAt time.Time) time.Duration {
+	if now.Sub(startedAt) >= p.table.getProbeDelay() {
 		p.probeIfQuiet(now)
 	}
 	return min(p.getSilence(now), now.Sub(startedAt))
 }
 
 // getSilence returns for how long probes have gone unanswered, or 0 if none has.
-func (p *peerState) getSilence(now time.Time) time.Duration {
+func (p *Peer) getSilence(now time.Time) time.Duration {
 	silentSince := p.silentSince.Load()
 	if silentSince == nil {
 		return 0
@@ -68,24 +72,26 @@ func (p *peerState) getSilence(now time.Time) time.Duration {
 	return max(now.Sub(*silentSince), 1)
 }
 
-func (p *peerState) isOffline() bool {
-	state, _ := p.scheduler.gateway.peers.GetPeer(p.id)
+func (p *Peer) isOffline() bool {
+	state, _ := p.table.config.Peers.GetPeer(p.ID)
 	return state == presence.Offline
 }
 
 // getQuietTime returns the silence after which the peer is probed.
-func (p *peerState) getQuietTime(now time.Time) time.Duration {
+func (p *Peer) getQuietTime(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.refreshPresence(now)
-	return max(p.scheduler.getProbeDelay(), convertSeconds(link.QuietBytes*p.presence.secondsPerByte.loadValue()))
+	return max(p.table.getProbeDelay(), ConvertSeconds(link.QuietBytes/cmp.Or(p.presence.capacity, defaultBytesPerSecond)))
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
 // that has vanished.
-func (p *peerState) probeIfQuiet(now time.Time) {
-	g, quietTime := p.scheduler.gateway, p.getQuietTime(now)
-	if idleTime, ok := g.peers.GetIdleTime(p.id); ok && idleTime < quietTime {
+func (p *Peer) probeIfQuiet(now time.Time) {
+	config, quietTime := &p.table.config, p.getQuietTime(now)
+	if idleTime, ok := config.Peers.GetIdleTime(p.ID); ok && idleTime < quietTime {
 		// Bytes are arriving on this gateway's own link, which proves as much as an answer.
-		p.recordResult(now.Add(-idleTime), nil)
+		p.RecordResult(now.Add(-idleTime), nil)
 		return
 	}
 	p.mutex.Lock()
@@ -99,16 +105,16 @@ func (p *peerState) probeIfQuiet(now time.Time) {
 	if !shouldProbe {
 		return
 	}
-	g.metrics.probes.Inc()
-	p.scheduler.latePeers.addPeer(p)
-	g.startGoroutine(func() {
-		ctx, cancel := context.WithTimeout(g.ctx, probeTimeout)
+	config.OnProbe()
+	p.table.latePeers.addPeer(p)
+	config.StartGoroutine(func() {
+		ctx, cancel := context.WithTimeout(config.Context, probeTimeout)
 		defer cancel()
-		_, err := wire.Locate.Call(ctx, g.peers.Route(p.id), &wire.LocateRequest{})
-		p.recordResult(time.Now(), err)
+		_, err := wire.Locate.Call(ctx, config.Peers.RouteData(p.ID), &wire.LocateRequest{})
+		p.RecordResult(time.Now(), err)
 		// A much later answer comes from a peer that was paused, and says nothing about round trips.
-		if roundTrip := time.Since(now); err == nil && roundTrip < maxProbeSampleFactor*p.scheduler.getProbeDelay() {
-			p.scheduler.probeTail.addSample(roundTrip)
+		if roundTrip := time.Since(now); err == nil && roundTrip < maxProbeSampleFactor*p.table.getProbeDelay() {
+			p.table.probeTail.AddSample(roundTrip)
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -116,8 +122,8 @@ func (p *peerState) probeIfQuiet(now time.Time) {
 	})
 }
 
-// guardCall runs call, and cancels it when the peer stops answering probes or after timeout.
-func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call func(context.Context, link.Caller) error) error {
+// GuardCall runs call, and cancels it when the peer stops answering probes or after timeout.
+func (p *Peer) GuardCall(ctx context.Context, timeout time.Duration, call func(context.Context, link.Caller) error) error {
 	callContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	startedAt := time.Now()
@@ -126,8 +132,8 @@ func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call f
 		now := time.Now()
 		switch {
 		case callContext.Err() != nil:
-		case p.checkSilence(now, startedAt) > silenceTimeout:
-			cancel(link.Errorf(link.CodeUnavailable, "silent for %v", silenceTimeout))
+		case p.CheckSilence(now, startedAt) > SilenceTimeout:
+			cancel(link.Errorf(link.CodeUnavailable, "silent for %v", SilenceTimeout))
 		case now.Sub(startedAt) > timeout:
 			cancel(link.Errorf(link.CodeUnavailable, "no response within %v", timeout))
 		default:
@@ -136,9 +142,9 @@ func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call f
 	}
 	defer time.AfterFunc(guardInterval, check).Stop()
 
-	err := call(callContext, p.scheduler.gateway.peers.Route(p.id))
+	err := call(callContext, p.table.config.Peers.RouteData(p.ID))
 	if ctx.Err() == nil {
-		p.recordResult(time.Now(), err)
+		p.RecordResult(time.Now(), err)
 	}
 	if err == nil {
 		return nil
@@ -146,5 +152,5 @@ func (p *peerState) guardCall(ctx context.Context, timeout time.Duration, call f
 	if callContext.Err() != nil {
 		err = context.Cause(callContext)
 	}
-	return fmt.Errorf("peer %016x: %w", p.id, err)
+	return fmt.Errorf("peer %016x: %w", p.ID, err)
 }

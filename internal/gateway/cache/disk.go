@@ -1,0 +1,296 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+const (
+	// RetentionTime is how long a segment of an unfinished transfer waits for a retry or a player.
+	RetentionTime = 2 * time.Minute
+	// Operations beyond these limits skip the disk, so that a slow or stalled one costs only hits.
+	maxConcurrentReads  = 256
+	maxConcurrentOffers = 32
+)
+
+// ErrNoSpace means that the disk cannot hold a transfer.
+var ErrNoSpace = errors.New("the gateway's disk is full")
+
+// Disk holds encrypted segments, one in each file. Cached segments stay within a capacity and outlast the process.
+// The pinned and retained segments of transfers use free space beyond it.
+type Disk struct {
+	files         segmentFiles
+	reads, offers admission.Budget
+	errorCount    atomic.Int64
+
+	mutex sync.Mutex
+	index index
+}
+
+// OpenDisk returns a cache in directory. It is empty until Run has listed the directory.
+func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
+	d := &Disk{
+		files: segmentFiles{directory: directory, processID: rand.Uint32()},
+		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers},
+		index: index{
+			capacityBytes: capacityBytes, frequencies: newSketch(capacityBytes / SegmentBytes),
+			entries: map[Key]*entry{}, largeFiles: map[crypt.FileID]map[*entry]struct{}{},
+		},
+	}
+	return d, d.files.createDirectory()
+}
+
+// editIndex calls edit with the index locked, and then removes the files that it gave up.
+func (d *Disk) editIndex(edit func(*index)) {
+	d.mutex.Lock()
+	edit(&d.index)
+	garbage := d.index.garbage
+	d.index.garbage = nil
+	d.mutex.Unlock()
+	for _, e := range garbage {
+		d.files.removeFile(e.key, e.serial)
+	}
+}
+
+// Run adopts the files of earlier processes, and then ends retentions until done is closed.
+func (d *Disk) Run(done <-chan struct{}) {
+	d.files.scanDirectory(done, func(key Key, serial uint64, sealedBytes int64) {
+		d.editIndex(func(x *index) {
+			if x.entries[key] != nil {
+				x.garbage = append(x.garbage, &entry{key: key, serial: serial})
+				return
+			}
+			e := x.addEntry(key, serial, sealedBytes, 1)
+			if e.isWritten = true; x.evictFor(key, e.diskBytes, e.cost) {
+				// The segment has earned its admission once, and must not yield to a scan.
+				x.frequencies.addAccess(key)
+				x.cacheEntry(e)
+			}
+			x.collectIfUnused(e)
+		})
+	})
+	ticker := time.NewTicker(RetentionTime / 8)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			d.editIndex(func(x *index) { x.expireRetentions(now) })
+		case <-done:
+			return
+		}
+	}
+}
+
+// HasCapacity reports whether the disk caches anything.
+func (d *Disk) HasCapacity() bool { return d.index.capacityBytes > 0 }
+
+// RecordAccess counts a client's read of a segment, wherever it is served from.
+func (d *Disk) RecordAccess(key Key) {
+	if d.HasCapacity() {
+		d.index.frequencies.addAccess(key)
+	}
+}
+
+func (d *Disk) findWritten(key Key) *entry {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if e := d.index.entries[key]; e != nil && e.isWritten {
+		return e
+	}
+	return nil
+}
+
+// Contains reports whether Get is likely to succeed.
+func (d *Disk) Contains(key Key) bool { return d.findWritten(key) != nil }
+
+// Get returns a segment, or nil if it is absent or damaged, or the disk is busy.
+func (d *Disk) Get(key Key, cipher *crypt.FileCipher) *Buffer {
+	e := d.findWritten(key)
+	if e == nil || !d.reads.TryAcquire(1) {
+		return nil
+	}
+	defer d.reads.Release(1)
+	return Pin{d, e}.Read(cipher)
+}
+
+// Offer caches a segment if it is worth more than those that it would evict. plain is the whole segment.
+func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) {
+	if !d.HasCapacity() || !d.offers.TryAcquire(1) {
+		return
+	}
+	defer d.offers.Release(1)
+	var pin Pin
+	isSpaceLow := d.files.getSpace().isLow()
+	d.editIndex(func(x *index) {
+		sealedBytes := crypt.ComputeSealedSize(int64(len(plain)))
+		if isSpaceLow && len(x.cached) > 0 {
+			victim, _ := x.selectVictim()
+			x.evictEntry(victim)
+		} else if !isSpaceLow && x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost) {
+			pin = Pin{d, x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
+			pin.entry.pinCount++
+			x.cacheEntry(pin.entry)
+		}
+	})
+	if pin.entry != nil && pin.writeFile(cipher, plain) == nil {
+		pin.Release(false)
+	}
+}
+
+// Pin keeps a segment on disk for a transfer.
+type Pin struct {
+	disk  *Disk
+	entry *entry
+}
+
+// Pin stores a segment, whose whole plaintext is plain, until the result is released.
+func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) (Pin, error) {
+	pin, isWritten := Pin{disk: d}, false
+	d.editIndex(func(x *index) {
+		if pin.entry = x.entries[key]; pin.entry == nil {
+			pin.entry = x.addEntry(key, d.files.newSerial(), crypt.ComputeSealedSize(int64(len(plain))), cost)
+		}
+		pin.entry.pinCount, pin.entry.cost, isWritten = pin.entry.pinCount+1, max(pin.entry.cost, cost), pin.entry.isWritten
+	})
+	if isWritten {
+		return pin, nil
+	}
+	if err := d.ReclaimSpace(int64(len(plain))); err != nil {
+		pin.discard()
+		return Pin{}, err
+	}
+	return pin, pin.writeFile(cipher, plain)
+}
+
+// writeFile releases the pin if it fails.
+func (p Pin) writeFile(cipher *crypt.FileCipher, plain []byte) error {
+	sealed := cipher.Seal(bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))[:0], plain, p.entry.key.Index*SegmentChunks)
+	defer bufferpool.Put(sealed)
+	if err := p.disk.files.writeFile(p.entry.key, p.entry.serial, sealed); err != nil {
+		p.disk.errorCount.Add(1)
+		p.discard()
+		return err
+	}
+	p.disk.editIndex(func(*index) { p.entry.isWritten = true })
+	return nil
+}
+
+func (p Pin) discard() {
+	p.disk.editIndex(func(x *index) {
+		p.entry.pinCount--
+		x.dropEntry(p.entry)
+	})
+}
+
+// Read returns the segment, or nil if its file is damaged.
+func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
+	first, fileSize := p.entry.key.Index*SegmentChunks, cipher.GetFileSize()
+	chunks := crypt.ChunkRange{First: first, End: first + 1}.ExtendTo(SegmentChunks, fileSize)
+	sealed, plain := bufferpool.Get(int(chunks.GetSealedLength(fileSize))), bufferpool.Get(int(chunks.GetPlainLength(fileSize)))
+	defer bufferpool.Put(sealed)
+	err := p.disk.files.readFile(p.entry.key, p.entry.serial, sealed)
+	if err == nil {
+		plain, err = cipher.Open(plain[:0], sealed, first)
+	}
+	if err != nil {
+		p.disk.errorCount.Add(1)
+		p.disk.editIndex(func(x *index) {
+			p.entry.isWritten = false
+			x.dropEntry(p.entry)
+		})
+		return nil
+	}
+	return NewBuffer(chunks, plain)
+}
+
+// Release ends the pin. The segment is cached if it is worth that. With isRetained, it also stays for RetentionTime;
+// without, an earlier retention ends.
+func (p Pin) Release(isRetained bool) {
+	p.disk.editIndex(func(x *index) {
+		p.entry.pinCount--
+		x.settleEntry(p.entry, isRetained)
+	})
+}
+
+// EndRetention reports that a retained segment has reached its client.
+func (d *Disk) EndRetention(key Key) {
+	d.editIndex(func(x *index) {
+		if e := x.entries[key]; e != nil && e.retention != nil {
+			x.settleEntry(e, false)
+		}
+	})
+}
+
+func (x *index) settleEntry(e *entry, isRetained bool) {
+	if x.endRetention(e); isRetained && e.isWritten {
+		e.retention = x.retentions.PushBack(retention{e, time.Now().Add(RetentionTime)})
+	}
+	if e.isWritten && e.cacheIndex < 0 && e.cost > 0 && x.evictFor(e.key, e.diskBytes, e.cost) {
+		x.cacheEntry(e)
+	}
+	x.collectIfUnused(e)
+}
+
+// CheckSpace fails with ErrNoSpace if length bytes would not fit even after the eviction of every cached segment.
+func (d *Disk) CheckSpace(length int64) error {
+	if usableBytes := d.files.getSpace().getUsableBytes() + d.GetCachedBytes(); length > usableBytes {
+		return fmt.Errorf("%w: the request needs %d bytes, and %d are free", ErrNoSpace, length, max(usableBytes, 0))
+	}
+	return nil
+}
+
+// ReclaimSpace precedes a write of length bytes for a transfer. If the disk is full, it removes as many bytes of
+// retained and cached segments, or fails with ErrNoSpace.
+func (d *Disk) ReclaimSpace(length int64) (err error) {
+	if d.files.getSpace().getUsableBytes() >= length {
+		return nil
+	}
+	d.editIndex(func(x *index) {
+		for limit := x.totalBytes - length; x.totalBytes > limit && err == nil; {
+			switch {
+			case x.retentions.Len() > 0:
+				x.expireOldestRetention()
+			case len(x.cached) > 0:
+				victim, _ := x.selectVictim()
+				x.evictEntry(victim)
+			default:
+				err = ErrNoSpace
+			}
+		}
+	})
+	return err
+}
+
+// DropFile removes a file's segments. Pinned ones stay readable through their pins.
+func (d *Disk) DropFile(id crypt.FileID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// A delete must not wait for the disk, so the next operation removes the files.
+	for _, e := range d.index.listFileEntries(id) {
+		e.isWritten = false
+		d.index.dropEntry(e)
+	}
+}
+
+// GetCachedBytes returns the disk space of the cached segments.
+func (d *Disk) GetCachedBytes() (size int64) {
+	d.editIndex(func(x *index) { size = x.cachedBytes })
+	return size
+}
+
+// GetTransferBytes returns the disk space of the segments that are only pinned or retained.
+func (d *Disk) GetTransferBytes() (size int64) {
+	d.editIndex(func(x *index) { size = x.totalBytes - x.cachedBytes })
+	return size
+}
+
+// CountErrors returns the number of failed writes and damaged files so far.
+func (d *Disk) CountErrors() int64 { return d.errorCount.Load() }

@@ -1,0 +1,123 @@
+package cache
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+func makeKey(number int, segmentIndex int64) Key {
+	return Key{sha256.Sum256(fmt.Append(nil, number)), segmentIndex}
+}
+
+// accessEntry is a read through the index, and reports whether it was a hit.
+func accessEntry(x *index, key Key, cost float32) bool {
+	x.frequencies.addAccess(key)
+	if x.garbage = nil; x.entries[key] != nil {
+		return true
+	}
+	if x.evictFor(key, diskBlockBytes, cost) {
+		x.cacheEntry(x.addEntry(key, 0, diskBlockBytes, cost))
+	}
+	return false
+}
+
+func openTestDisk(t *testing.T, capacityBytes int64) *Disk {
+	disk, err := OpenDisk(t.TempDir(), capacityBytes)
+	testutil.RequireNoError(t, err)
+	return disk
+}
+
+func TestScanLeavesTheSegmentsThatWereReadBefore(t *testing.T) {
+	x := &openTestDisk(t, 100*diskBlockBytes).index
+	for number := range 300 {
+		accessEntry(x, makeKey(number%100, 0), 1)
+	}
+	for number := range 5000 {
+		accessEntry(x, makeKey(100+number, 0), 1)
+	}
+	evictedCount := 0
+	for number := range 100 {
+		if x.entries[makeKey(number, 0)] == nil {
+			evictedCount++
+		}
+	}
+	// The sketch overestimates about one segment in 1,000.
+	if evictedCount > 5 {
+		t.Errorf("a scan of 50 times the cache evicted %d of 100 segments", evictedCount)
+	}
+}
+
+func TestHitRateIsNearThatOfTheMostPopularSegments(t *testing.T) {
+	const segmentCount, cachedCount, readCount = 10_000, 500, 100_000
+	cumulative := make([]float64, segmentCount+1)
+	for rank := range segmentCount {
+		cumulative[rank+1] = cumulative[rank] + math.Pow(float64(rank+1), -0.9)
+	}
+	x, random, hitCount := &openTestDisk(t, cachedCount*diskBlockBytes).index, rand.New(rand.NewPCG(1, 2)), 0.0
+	for step := range 2 * readCount {
+		rank, _ := slices.BinarySearch(cumulative, random.Float64()*cumulative[segmentCount])
+		if accessEntry(x, makeKey(rank, 0), 1) && step >= readCount {
+			hitCount++
+		}
+	}
+	if actual, optimum := hitCount/readCount, cumulative[cachedCount]/cumulative[segmentCount]; actual < 0.97*optimum {
+		t.Errorf("the hit rate is %.3f; the optimum is %.3f", actual, optimum)
+	}
+}
+
+func TestDirectoryMatchesIndexAndPinsStayReadable(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		disk, pins := openTestDisk(t, 3*diskBlockBytes), map[*Pin]byte{}
+		getCipher := func(number byte) *crypt.FileCipher { return crypt.Key{}.NewFileCipher(makeKey(int(number), 0).ID, 1) }
+		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 4), 1, 40).Draw(r, "actions") {
+			number := rapid.ByteRange(0, 5).Draw(r, "file")
+			key := makeKey(int(number), 0)
+			switch disk.RecordAccess(key); action {
+			case 0:
+				disk.Offer(key, getCipher(number), []byte{number}, 1)
+			case 1:
+				pin, err := disk.Pin(key, getCipher(number), []byte{number}, 1)
+				testutil.RequireNoError(t, err)
+				pins[&pin] = number
+			case 2:
+				disk.DropFile(key.ID)
+			default:
+				for pin, pinned := range pins {
+					if pinned == number {
+						pin.Release(action == 4)
+						delete(pins, pin)
+					}
+				}
+			}
+			for pin, pinned := range pins {
+				if buffer := pin.Read(getCipher(pinned)); buffer == nil || buffer.Data[0] != pinned {
+					r.Fatalf("pinned file %d returned %v", pinned, buffer)
+				}
+			}
+			totalBytes := disk.GetCachedBytes() + disk.GetTransferBytes()
+			paths, _ := filepath.Glob(filepath.Join(disk.files.directory, "*", "*"))
+			if disk.GetCachedBytes() > 3*diskBlockBytes || int64(len(paths))*diskBlockBytes != totalBytes {
+				r.Fatalf("%d files exist; the index has %d bytes, of which %d are cached", len(paths), totalBytes, disk.GetCachedBytes())
+			}
+		}
+	})
+}
+
+func FuzzParseName(f *testing.F) {
+	f.Add(formatName(makeKey(1, 2), 3))
+	f.Fuzz(func(t *testing.T, name string) {
+		if key, serial, ok := parseName(name); ok && (len(name) != 2*nameBytes || filepath.Base(new(segmentFiles).getPath(key, serial)) != name) {
+			t.Errorf("%q was parsed as %v and %d", name, key, serial)
+		}
+	})
+}

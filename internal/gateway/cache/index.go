@@ -1,0 +1,168 @@
+package cache
+
+import (
+	"container/list"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+)
+
+const (
+	// victimSampleCount is the number of random entries among which the least valuable is evicted.
+	victimSampleCount = 32
+	// diskBlockBytes is the unit in which a file system charges a file.
+	diskBlockBytes = 4 << 10
+	// A file's first smallFileSegments entries are found by their keys alone.
+	smallFileSegments = 64
+	// maxEntryCount bounds the index at about 600 MB of memory.
+	maxEntryCount = 1 << 22
+)
+
+// entry is a segment's file. It exists while it is cached, pinned or retained. Disk.mutex guards its fields.
+type entry struct {
+	key Key
+	// serial makes the file's name unique, so that a late removal cannot hit a newer file.
+	serial    uint64
+	diskBytes int64
+	// cost is the relative price of fetching the segment again.
+	cost      float32
+	pinCount  int32
+	isWritten bool
+	// cacheIndex is the entry's position in index.cached, or -1.
+	cacheIndex int32
+	retention  *list.Element
+}
+
+type retention struct {
+	entry     *entry
+	expiresAt time.Time
+}
+
+// index decides which files exist. It does no I/O, and collects the files to remove in garbage.
+type index struct {
+	capacityBytes int64
+	frequencies   *sketch
+	entries       map[Key]*entry
+	// largeFiles has the entries from segment smallFileSegments on, by file.
+	largeFiles map[crypt.FileID]map[*entry]struct{}
+	cached     []*entry
+	// retentions is in order of expiry.
+	retentions              list.List
+	cachedBytes, totalBytes int64
+	garbage                 []*entry
+}
+
+func (x *index) addEntry(key Key, serial uint64, sealedBytes int64, cost float32) *entry {
+	e := &entry{key: key, serial: serial, diskBytes: roundToBlocks(sealedBytes), cost: cost, cacheIndex: -1}
+	x.entries[key], x.totalBytes = e, x.totalBytes+e.diskBytes
+	if key.Index >= smallFileSegments {
+		if x.largeFiles[key.ID] == nil {
+			x.largeFiles[key.ID] = map[*entry]struct{}{}
+		}
+		x.largeFiles[key.ID][e] = struct{}{}
+	}
+	return e
+}
+
+func (x *index) listFileEntries(id crypt.FileID) []*entry {
+	entries := slices.Collect(maps.Keys(x.largeFiles[id]))
+	for segmentIndex := range int64(smallFileSegments) {
+		if e := x.entries[Key{id, segmentIndex}]; e != nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+func roundToBlocks(size int64) int64 {
+	return (size + diskBlockBytes - 1) / diskBlockBytes * diskBlockBytes
+}
+
+func (x *index) getValue(key Key, cost float32) float32 {
+	return float32(x.frequencies.estimateCount(key)) * cost
+}
+
+// selectVictim requires a cached entry.
+func (x *index) selectVictim() (victim *entry, victimValue float32) {
+	for range victimSampleCount {
+		e := x.cached[rand.N(len(x.cached))]
+		if value := x.getValue(e.key, e.cost); victim == nil || value < victimValue {
+			victim, victimValue = e, value
+		}
+	}
+	return victim, victimValue
+}
+
+// evictFor reports whether a segment fits in the cache, after the eviction of entries that are worth less. A segment
+// that was read once evicts only those that were not read for a long time, so a scan leaves the cache unchanged.
+func (x *index) evictFor(key Key, diskBytes int64, cost float32) bool {
+	if diskBytes > x.capacityBytes {
+		return false
+	}
+	value := x.getValue(key, cost)
+	if x.frequencies.estimateCount(key) < 2 {
+		value = min(value, 0.5)
+	}
+	for x.cachedBytes+diskBytes > x.capacityBytes || len(x.cached) >= maxEntryCount {
+		victim, victimValue := x.selectVictim()
+		if victimValue >= value {
+			return false
+		}
+		x.evictEntry(victim)
+	}
+	return true
+}
+
+func (x *index) cacheEntry(e *entry) {
+	if e.cacheIndex < 0 {
+		e.cacheIndex, x.cached, x.cachedBytes = int32(len(x.cached)), append(x.cached, e), x.cachedBytes+e.diskBytes
+	}
+}
+
+func (x *index) evictEntry(e *entry) {
+	if e.cacheIndex >= 0 {
+		last := x.cached[len(x.cached)-1]
+		x.cached[e.cacheIndex], last.cacheIndex = last, e.cacheIndex
+		e.cacheIndex, x.cached, x.cachedBytes = -1, x.cached[:len(x.cached)-1], x.cachedBytes-e.diskBytes
+	}
+	x.collectIfUnused(e)
+}
+
+func (x *index) endRetention(e *entry) {
+	if e.retention != nil {
+		x.retentions.Remove(e.retention)
+		e.retention = nil
+	}
+}
+
+// expireRetentions ends the retentions that are due at now.
+func (x *index) expireRetentions(now time.Time) {
+	for x.retentions.Len() > 0 && !x.retentions.Front().Value.(retention).expiresAt.After(now) {
+		x.expireOldestRetention()
+	}
+}
+
+func (x *index) expireOldestRetention() {
+	e := x.retentions.Front().Value.(retention).entry
+	x.endRetention(e)
+	x.collectIfUnused(e)
+}
+
+func (x *index) collectIfUnused(e *entry) {
+	if e.cacheIndex < 0 && e.pinCount == 0 && e.retention == nil && x.entries[e.key] == e {
+		delete(x.entries, e.key)
+		if delete(x.largeFiles[e.key.ID], e); len(x.largeFiles[e.key.ID]) == 0 {
+			delete(x.largeFiles, e.key.ID)
+		}
+		x.garbage, x.totalBytes = append(x.garbage, e), x.totalBytes-e.diskBytes
+	}
+}
+
+// dropEntry removes an entry once its pins have ended.
+func (x *index) dropEntry(e *entry) {
+	x.endRetention(e)
+	x.evictEntry(e)
+}

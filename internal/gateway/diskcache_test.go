@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+func BenchmarkLargeRead(b *testing.B) {
+	const size = 4 * maxBufferedBytes
+	cluster := newMockCluster(8)
+	file, g := cluster.addFile(1, size, cluster.ListOnlinePeers()...), cluster.startGateway(b, withoutCache)
+	b.SetBytes(size)
+	for b.Loop() {
+		content, err := g.Read(b.Context(), file.sha256, 0, -1)
+		testutil.RequireNoError(b, err)
+		_, err = content.WriteTo(io.Discard)
+		testutil.RequireNoError(b, err)
+		content.Close()
+	}
+}
+
+func listCacheFiles(t *testing.T, directory string) []string {
+	synctest.Wait()
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+	testutil.RequireNoError(t, err)
+	return paths
+}
+
+func TestDamagedDiskCostsOnlyAFetch(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"removed":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 7) },
+		"overwritten": func(path string) error {
+			return os.WriteFile(path, make([]byte, crypt.ComputeSealedSize(cache.SegmentBytes)), 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := Config{CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
+			runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+				damageFiles := func() {
+					for _, path := range listCacheFiles(t, config.CacheDirectory) {
+						testutil.RequireNoError(t, damageFile(path))
+					}
+				}
+				file := c.addFile(1, maxBufferedBytes+5, 1)
+				content, err := g.Read(t.Context(), file.sha256, 0, -1)
+				testutil.RequireNoError(t, err)
+				damageFiles()
+				var body bytes.Buffer
+				if _, err := content.WriteTo(&body); err != nil || !bytes.Equal(file.data, body.Bytes()) {
+					t.Errorf("WriteTo wrote %d bytes and returned %v; expected the file", body.Len(), err)
+				}
+				content.Close()
+				expectRead(t, g, file, nil)
+				damageFiles()
+				if expectRead(t, g, file, nil) || g.reader.Disk.CountErrors() == 0 {
+					t.Error("the damage was not detected")
+				}
+			})
+		})
+	}
+}
+
+func TestDiskCacheIsEncryptedAndOutlastsRestartButNotDelete(t *testing.T) {
+	config := Config{CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20, Address: "restarted"}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		kept, deleted := c.addFile(1, 600_000, 1), c.addFile(2, 1000, 1)
+		expectRead(t, g, kept, nil)
+		expectRead(t, g, deleted, nil)
+		for _, path := range listCacheFiles(t, config.CacheDirectory) {
+			if stored, err := os.ReadFile(path); err != nil || bytes.Contains(kept.data, stored[:16]) {
+				t.Errorf("%s has plaintext, or failed with %v", path, err)
+			}
+		}
+		g.cancel()
+		if _, err := c.startGateway(t, withoutCache).Delete(t.Context(), deleted.sha256); err != nil && !errors.Is(err, ErrDeletePending) {
+			t.Fatal(err)
+		}
+		g = c.startGateway(t, config)
+		readCount := c.countReads()
+		expectRead(t, g, deleted, ErrNotFound)
+		if !expectRead(t, g, kept, nil) || c.countReads() != readCount {
+			t.Error("the restarted gateway fetched a cached file")
+		}
+	})
+}
+
+func TestFailedDiskLeavesLargeResponseInMemory(t *testing.T) {
+	config := Config{CacheDirectory: filepath.Join(t.TempDir(), "cache"), DiskCacheBytes: 64 << 20}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		testutil.RequireNoError(t, errors.Join(os.Remove(config.CacheDirectory), os.WriteFile(config.CacheDirectory, nil, 0o600)))
+		file := c.addFile(1, maxBufferedBytes+1, 1)
+		expectRead(t, g, file, nil)
+		g.reader.ResponseMemory.Limit = partBytes
+		expectRead(t, g, file, ErrOverloaded)
+	})
+}
+
+func TestRetriesContinueTheEarlierFetch(t *testing.T) {
+	for _, isForwarded := range []bool{false, true} {
+		t.Run(fmt.Sprint("isForwarded=", isForwarded), func(t *testing.T) {
+			runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				if isForwarded {
+					g = c.startForwardingGateway(t, g)
+				}
+				for _, peer := range c.peers {
+					peer.uplink.Store(1250_000)
+				}
+				file := c.addFile(1, 50_000_000, 1, 2, 3, 4)
+				for range 2 {
+					ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+					if _, err := readRange(ctx, g, file, 0, -1); !errors.Is(err, context.DeadlineExceeded) {
+						t.Errorf("the read returned %v; expected a timeout", err)
+					}
+					cancel()
+					time.Sleep(time.Second)
+				}
+				expectRead(t, g, file, nil)
+				if fetched := c.countReadBytes(); fetched > file.entry.SealedSize*6/5 {
+					t.Errorf("%d bytes were fetched for a file of %d", fetched, len(file.data))
+				}
+				if time.Sleep(2 * cache.RetentionTime); g.reader.Disk.GetTransferBytes() != 0 {
+					t.Errorf("%d bytes of transfers remain on disk", g.reader.Disk.GetTransferBytes())
+				}
+			})
+		})
+	}
+}
+
+func TestDeclaredUploadLengthReservesNoDisk(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		var uploads sync.WaitGroup
+		body, sender := io.Pipe()
+		for range 512 {
+			uploads.Go(func() { _, _ = g.Receive(t.Context(), body, 128<<20) }) // The body is closed early.
+		}
+		synctest.Wait()
+		file := c.generateFile(1, maxBufferedBytes+1)
+		expectStore(t, g, file, true)
+		expectRead(t, g, file, nil)
+		testutil.RequireNoError(t, sender.Close())
+		uploads.Wait()
+	})
+}

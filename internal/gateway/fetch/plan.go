@@ -1,0 +1,256 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/readcost"
+)
+
+const (
+	// A holder gets further chunks while its work ends within twice its latency plus windowSeconds.
+	windowSeconds = 0.1
+	// A request is for requestSeconds of its holder's rate, and for one to maxRequestChunks chunks.
+	requestSeconds   = 0.06
+	maxRequestChunks = 8
+
+	// A holder is stalled once its oldest request is late by twice its expected duration plus the delay of its priority.
+	urgentStallDelay   = 300 * time.Millisecond
+	deferredStallDelay = 3 * time.Second
+	// responseTimeout is the delay after which a holder that still answers probes has failed.
+	responseTimeout = time.Minute
+
+	// baseCostSeconds and costJitter make holders whose expected times differ by noise equal.
+	baseCostSeconds = 0.005
+	costJitter      = 0.1
+	// relayCostSeconds prices the dial or the second gateway, when the peer has no link to this one.
+	relayCostSeconds = 0.02
+	// stablePenaltyShare, of the time until the deadline, is the most that a chunk pays to avoid a stable peer. Without
+	// the limit, urgent reads fill the queues of slow holders, and the files that have no others miss their deadlines.
+	stablePenaltyShare = 1.0 / 32
+
+	// Hedges may request one byte for each hedgeCost that arrive, and maxHedgeDebt in advance.
+	hedgeCost    = 8
+	maxHedgeDebt = 8 << 20
+	// maxCoverCount bounds the concurrent requests for one chunk.
+	maxCoverCount = 3
+	// A hedge must be expected to gain these times.
+	minUrgentGainSeconds   = 0.02
+	minDeferredGainSeconds = 0.5
+)
+
+// refreshHolders updates each holder's estimate, and predicts when its pending requests end.
+func (t *transfer) refreshHolders(now time.Time) {
+	priority, damagedHolders, stallDelay := t.getPriority(now), t.File.DamagedHolders.Load(), urgentStallDelay
+	if priority == health.Deferred {
+		stallDelay = deferredStallDelay
+	}
+	for index := range t.holders {
+		h := &t.holders[index]
+		if h.Estimate = h.peer.EstimateRead(now, priority); damagedHolders&(1<<index) != 0 {
+			h.Tier = max(h.Tier, health.TierSuspect)
+		} else if index >= t.File.RecordedCount {
+			h.Tier = max(h.Tier, health.TierUncertain)
+		}
+		h.isStalled, h.isExpired, h.delaySeconds, h.freeSeconds = false, false, 0, max(h.LatencySeconds, h.BacklogSeconds)
+		if len(h.requests) == 0 {
+			continue
+		}
+		oldest, newest := h.requests[0], h.requests[len(h.requests)-1]
+		overdue, silence := max(now.Sub(oldest.expectedAt), 0), h.peer.CheckSilence(now, oldest.read.StartedAt)
+		h.isExpired = silence > health.SilenceTimeout || overdue > responseTimeout
+		h.isStalled = h.isExpired || silence > h.peer.GetProbeDelay() || overdue > 2*oldest.expectedAt.Sub(oldest.read.StartedAt)+stallDelay
+		// A late response is expected to need as long again as it is late.
+		h.delaySeconds = 2 * overdue.Seconds()
+		h.freeSeconds = max(newest.expectedAt.Sub(now).Seconds()+h.delaySeconds, h.LatencySeconds+overdue.Seconds())
+	}
+}
+
+func (h *holder) isUsable(now time.Time) bool {
+	return !h.isStalled && h.failureCount < maxHolderAttempts && (h.failureCount == 0 || now.Sub(h.failedAt) >= holderRetryInterval)
+}
+
+func (h *holder) hasRequested(chunkIndex int64) bool {
+	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End })
+}
+
+// sumCapacity returns the total uplink of the healthy holders, in bytes per second.
+func (t *transfer) sumCapacity() (capacity float64) {
+	for index := range t.holders {
+		if h := &t.holders[index]; h.Tier == health.TierHealthy {
+			capacity += h.Capacity
+		}
+	}
+	return capacity
+}
+
+// selectHolder returns the usable holder of the best tier that delivers length bytes at the lowest cost, or nil.
+// isExcluded may be nil.
+func (t *transfer) selectHolder(now time.Time, length int64, isExcluded func(*holder) bool) (best *holder) {
+	var bestCost float64
+	for index := range t.holders {
+		h := &t.holders[index]
+		if best != nil && h.Tier > best.Tier || !h.isUsable(now) || isExcluded != nil && isExcluded(h) {
+			continue
+		}
+		cost := baseCostSeconds + h.freeSeconds + float64(length)/h.Rate
+		if t.File.StableHolders>>index&1 != 0 {
+			cost += min(readcost.ComputeStableCost(cost, h.BacklogSeconds)-cost, stablePenaltyShare*t.getTimeLeft(now).Seconds())
+		}
+		if cost *= 1 + costJitter*h.jitter; !h.IsLocal {
+			cost += relayCostSeconds
+		}
+		if best == nil || h.Tier < best.Tier || cost < bestCost {
+			best, bestCost = h, cost
+		}
+	}
+	return best
+}
+
+// planRequests starts the requests that are due. It returns false if no holder can still deliver some chunk.
+func (t *transfer) planRequests(now time.Time) bool {
+	t.countCovers()
+	openCount := 0
+	for index := t.Chunks.First; index < t.Chunks.End; index++ {
+		switch chunk := t.getChunk(index); {
+		case chunk.isDone || chunk.coverCount > 0:
+		case len(chunk.failedHolders) == 0:
+			openCount++
+		default:
+			if h := t.selectHolder(now, crypt.SealedChunkSize, func(h *holder) bool { return slices.Contains(chunk.failedHolders, h) }); h != nil {
+				t.startRequest(now, h, crypt.ChunkRange{First: index, End: index + 1})
+			}
+		}
+	}
+	if openCount > 0 {
+		t.assignOpenChunks(now, openCount)
+	} else {
+		t.hedgeLateChunks(now)
+	}
+	for index := range t.holders {
+		if h := &t.holders[index]; len(h.requests) > 0 && !h.isExpired {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transfer) countCovers() {
+	for index := range t.chunks {
+		t.chunks[index].coverCount = 0
+	}
+	for holderIndex := range t.holders {
+		for _, r := range t.holders[holderIndex].requests {
+			for index := r.chunks.First; index < r.chunks.End && !r.holder.isStalled; index++ {
+				t.getChunk(index).coverCount++
+			}
+		}
+	}
+}
+
+func (c *chunkState) isOpen() bool {
+	return !c.isDone && c.coverCount == 0 && len(c.failedHolders) == 0
+}
+
+// assignOpenChunks plans every open chunk for the holder that would deliver it first, and requests those that fit the
+// holders' windows. A slow holder so gets a chunk only if the others could not finish sooner without it.
+func (t *transfer) assignOpenChunks(now time.Time, openCount int) {
+	type share struct {
+		freeSeconds float64
+		chunkCount  int64
+	}
+	var buffer [16]share
+	shares, chunkLength := buffer[:0], t.Chunks.GetPrefix(1).GetSealedLength(t.File.Size)
+	for index := range t.holders {
+		shares = append(shares, share{freeSeconds: t.holders[index].freeSeconds})
+	}
+	for range openCount {
+		h := t.selectHolder(now, chunkLength, nil)
+		if h == nil {
+			return
+		}
+		if planned := &shares[h.index]; h.freeSeconds < 2*h.LatencySeconds+windowSeconds || len(h.requests)+int(planned.chunkCount) < 2 {
+			planned.chunkCount++
+		}
+		h.freeSeconds += float64(chunkLength) / h.Rate
+	}
+	next, isAfterStall := t.Chunks.First, slices.ContainsFunc(t.holders, func(h holder) bool { return h.isStalled })
+	for index, planned := range shares {
+		h := &t.holders[index]
+		h.freeSeconds = planned.freeSeconds
+		limit := int64(min(max(requestSeconds*h.Rate/crypt.SealedChunkSize, 1), maxRequestChunks))
+		if h.hasRefusedRange {
+			limit = 1
+		}
+		for planned.chunkCount > 0 {
+			for !t.getChunk(next).isOpen() {
+				next++
+			}
+			chunks := crypt.ChunkRange{First: next, End: next + 1}
+			for chunks.CountChunks() < min(limit, planned.chunkCount) && t.getChunk(chunks.End).isOpen() {
+				chunks.End++
+			}
+			planned.chunkCount -= chunks.CountChunks()
+			if t.startRequest(now, h, chunks); isAfterStall {
+				t.Metrics.StallHedges.Inc()
+			}
+		}
+	}
+}
+
+// hedgeLateChunks requests chunks again from the holders that are expected to deliver them sooner.
+func (t *transfer) hedgeLateChunks(now time.Time) {
+	minGainSeconds, isAtRisk := minDeferredGainSeconds, false
+	if t.getPriority(now) == health.Urgent {
+		minGainSeconds, isAtRisk = minUrgentGainSeconds, 2*now.Sub(t.startedAt) > t.Deadline.Sub(now)
+	}
+	for holderIndex := range t.holders {
+		slow := &t.holders[holderIndex]
+		for _, r := range slices.Backward(slow.requests) {
+			for index := r.chunks.First; index < r.chunks.End && !slow.isStalled; index++ {
+				chunk, chunks := t.getChunk(index), crypt.ChunkRange{First: index, End: index + 1}
+				if chunk.isDone || chunk.coverCount >= maxCoverCount {
+					continue
+				}
+				length := chunks.GetSealedLength(t.File.Size)
+				h := t.selectHolder(now, length, func(h *holder) bool { return h.hasRequested(index) || slices.Contains(chunk.failedHolders, h) })
+				if h == nil || h.Tier > health.TierUncertain {
+					continue
+				}
+				// From a third of the time on, a late chunk gets a second request whatever the estimates say.
+				isNeeded := isAtRisk && slow.delaySeconds > 0 && chunk.coverCount == 1 && len(h.requests) == 0
+				if (isNeeded || t.predictChunk(now, index)-h.freeSeconds-float64(length)/h.Rate > minGainSeconds) && t.trySpendHedgeBytes(length) {
+					t.Metrics.LatencyHedges.Inc()
+					t.startRequest(now, h, chunks)
+				}
+			}
+		}
+	}
+}
+
+// predictChunk returns the seconds until the first pending request for a chunk is expected to end.
+func (t *transfer) predictChunk(now time.Time, chunkIndex int64) float64 {
+	seconds := responseTimeout.Seconds()
+	for index := range t.holders {
+		for _, r := range t.holders[index].requests {
+			if r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End {
+				seconds = min(seconds, r.expectedAt.Sub(now).Seconds()+r.holder.delaySeconds)
+			}
+		}
+	}
+	return seconds
+}
+
+func (f *Fetcher) earnHedgeBytes(fetchedBytes int64) {
+	if f.hedgeDebt.Load() > 0 {
+		f.hedgeDebt.Add(-max(fetchedBytes, crypt.ChunkSize) / hedgeCost)
+	}
+}
+
+// trySpendHedgeBytes charges at least a chunk, which bounds the number of hedges of small files too.
+func (f *Fetcher) trySpendHedgeBytes(length int64) bool {
+	debt := f.hedgeDebt.Load()
+	return debt < maxHedgeDebt && f.hedgeDebt.CompareAndSwap(debt, debt+max(length, crypt.ChunkSize))
+}

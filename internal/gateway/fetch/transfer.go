@@ -1,0 +1,283 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// While a transfer waits for stalled holders, it asks those that were unreachable or overloaded again.
+	holderRetryInterval = 800 * time.Millisecond
+	maxHolderAttempts   = 3
+
+	failurePenalty    = time.Second
+	corruptionPenalty = 30 * time.Second
+
+	// The plan is revised after a quarter of the time since the last response, within these limits.
+	minPlanInterval = 10 * time.Millisecond
+	maxPlanInterval = 100 * time.Millisecond
+
+	// maxRequestDeadline lets a very large read advance on a saturated uplink, well within responseTimeout.
+	maxRequestDeadline = 30 * time.Second
+)
+
+var errNoResponse = errors.New("no response")
+
+// transfer is one call of Fetch. One goroutine owns it.
+type transfer struct {
+	*Fetcher
+	Range
+	startedAt time.Time
+	// chunks[i] is the state of chunk Chunks.First+i.
+	chunks       []chunkState
+	missingCount int
+	holders      []holder
+	results      chan *request
+	isLate       bool
+	// failure is the most informative error so far.
+	failure error
+}
+
+type chunkState struct {
+	isDone bool
+	// coverCount is the number of requests for the chunk at holders that are not stalled. planRequests sets it.
+	coverCount int
+	// failedHolders sent a corrupt version of the chunk.
+	failedHolders []*holder
+}
+
+// holder is a transfer's state of one of File.Holders.
+type holder struct {
+	health.Estimate
+	peer  *health.Peer
+	index int
+	// jitter, from 0 to 1, separates holders whose estimates differ by noise.
+	jitter float64
+	// requests are pending, oldest first.
+	requests     []*request
+	failureCount int
+	failedAt     time.Time
+	// hasRefusedRange limits requests to single chunks: a peer refuses a whole range for one damaged chunk.
+	hasRefusedRange bool
+
+	// refreshHolders and planRequests set the remaining fields.
+	isStalled, isExpired bool
+	// delaySeconds is added to the expected times of requests.
+	delaySeconds float64
+	// freeSeconds is the time from now after which the next chunk's transfer would start.
+	freeSeconds float64
+}
+
+// request asks one holder for consecutive chunks.
+type request struct {
+	holder     *holder
+	chunks     crypt.ChunkRange
+	message    wire.ReadRequest
+	read       health.Read
+	expectedAt time.Time
+	cancel     context.CancelFunc
+	// sendRequest sets payload and err before the request goes to transfer.results.
+	payload []byte
+	err     error
+}
+
+func newTransfer(f *Fetcher, target Range) *transfer {
+	t := &transfer{
+		Fetcher: f, Range: target, startedAt: time.Now(), results: make(chan *request, 1),
+		chunks: make([]chunkState, target.Chunks.CountChunks()), holders: make([]holder, len(target.File.Holders)),
+	}
+	for index := target.Chunks.First; index < target.Chunks.End; index++ {
+		if t.getChunk(index).isDone = target.IsNeeded != nil && !target.IsNeeded(index); !t.getChunk(index).isDone {
+			t.missingCount++
+		}
+	}
+	for index, peerID := range target.File.Holders {
+		t.holders[index] = holder{peer: f.Health.GetPeer(peerID), index: index, jitter: rand.Float64()}
+	}
+	return t
+}
+
+func (t *transfer) getChunk(index int64) *chunkState { return &t.chunks[index-t.Chunks.First] }
+
+// getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.
+func (t *transfer) getTimeLeft(now time.Time) time.Duration {
+	timeLeft := min(t.Deadline.Sub(now), maxRequestDeadline)
+	if t.IsBulk || timeLeft < time.Millisecond {
+		return max(timeLeft, link.DeferredDeadline)
+	}
+	return timeLeft
+}
+
+func (t *transfer) getPriority(now time.Time) health.Priority {
+	if t.getTimeLeft(now) >= link.DeferredDeadline {
+		return health.Deferred
+	}
+	return health.Urgent
+}
+
+// run requires a preceding refreshHolders.
+func (t *transfer) run(ctx context.Context) error {
+	defer t.cancelRequests(func(*request) bool { return true })
+	timer := time.NewTimer(minPlanInterval)
+	defer timer.Stop()
+	now := time.Now()
+	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
+		if !t.planRequests(now) {
+			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
+				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
+		}
+		select {
+		case finished := <-t.results:
+			if t.finishRequest(finished); t.missingCount == 0 {
+				t.recordCompletion()
+				return nil
+			}
+			now = time.Now()
+			answeredAt = now
+		case <-timer.C:
+			now = time.Now()
+			timer.Reset(min(max(now.Sub(answeredAt)/4, t.Health.GetTailLatency()/8, minPlanInterval), maxPlanInterval))
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+		if err := t.checkDeadline(now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startRequest adds the chunks to the holder's freeSeconds.
+func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRange) {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &request{holder: h, chunks: chunks, cancel: cancel, message: wire.ReadRequest{
+		VolumeId: t.File.VolumeID, FileId: t.File.ID[:], Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(t.File.Size),
+		DeadlineMs: int32(t.getTimeLeft(now).Milliseconds()),
+	}}
+	h.freeSeconds += float64(r.message.Length) / h.Rate
+	expectedAt := now.Add(health.ConvertSeconds(h.freeSeconds - h.delaySeconds))
+	r.read, r.expectedAt, h.requests = h.peer.BeginRead(now, r.message.Length, t.getPriority(now)), expectedAt, append(h.requests, r)
+	for index := chunks.First; index < chunks.End; index++ {
+		t.getChunk(index).coverCount++
+	}
+	t.StartGoroutine(func() {
+		t.sendRequest(ctx, r, expectedAt)
+		select {
+		case t.results <- r:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (f *Fetcher) sendRequest(ctx context.Context, r *request, expectedAt time.Time) {
+	peer := r.holder.peer
+	var response *wire.ReadResponse
+	response, r.payload, r.err = wire.Read.CallWithPayload(ctx, f.Peers.RouteData(peer.ID), &r.message, nil)
+	switch now := time.Now(); {
+	case r.err == nil:
+		f.Metrics.Successes.Inc()
+		f.Metrics.Bytes.Add(float64(len(r.payload)))
+		r.read.Finish(now, response)
+	case ctx.Err() != nil:
+		f.Metrics.Cancellations.Inc()
+		r.read.Abandon(now, now.Sub(expectedAt))
+	default:
+		f.Metrics.Failures.Inc()
+		r.read.Abandon(now, 0)
+		if peer.RecordResult(now, r.err); link.GetCode(r.err) != link.CodeNotFound {
+			peer.Penalize(failurePenalty)
+		}
+	}
+}
+
+// cancelRequests removes the pending requests for which isUnneeded holds.
+func (t *transfer) cancelRequests(isUnneeded func(*request) bool) {
+	for index := range t.holders {
+		t.holders[index].requests = slices.DeleteFunc(t.holders[index].requests, func(r *request) bool {
+			if !isUnneeded(r) {
+				return false
+			}
+			r.cancel()
+			return true
+		})
+	}
+}
+
+func (t *transfer) finishRequest(finished *request) {
+	h, now, err := finished.holder, time.Now(), finished.err
+	if !slices.Contains(h.requests, finished) {
+		return
+	}
+	if err == nil {
+		err = t.acceptPayload(finished)
+	}
+	t.cancelRequests(func(r *request) bool {
+		return r == finished || !slices.ContainsFunc(t.chunks[r.chunks.First-t.Chunks.First:r.chunks.End-t.Chunks.First], func(c chunkState) bool { return !c.isDone })
+	})
+	// The holder's other requests follow this one.
+	expectedAt := now
+	for _, r := range h.requests {
+		expectedAt = expectedAt.Add(max(r.read.StartedAt.Add(health.ConvertSeconds(h.LatencySeconds)).Sub(expectedAt), 0))
+		expectedAt = expectedAt.Add(health.ConvertSeconds(float64(r.message.Length) / h.Rate))
+		r.expectedAt = expectedAt
+	}
+	if err != nil {
+		t.recordFailure(now, finished, err)
+	}
+}
+
+// acceptPayload keeps every intact chunk of a response.
+func (t *transfer) acceptPayload(r *request) (err error) {
+	defer bufferpool.Put(r.payload)
+	t.earnHedgeBytes(r.message.Length)
+	for index, rest := r.chunks.First, r.payload; index < r.chunks.End; index++ {
+		sealed, chunk := rest[:min(len(rest), crypt.SealedChunkSize)], t.getChunk(index)
+		if rest = rest[len(sealed):]; chunk.isDone {
+			continue
+		}
+		// Open accepts only the chunk's exact length, so it writes into the buffer.
+		if _, openErr := t.Cipher.Open(t.Sink.GetBuffer(index)[:0], sealed, index); openErr != nil {
+			chunk.failedHolders, err = append(chunk.failedHolders, r.holder), ErrCorruptCopy
+			r.holder.peer.Penalize(corruptionPenalty)
+			continue
+		}
+		chunk.isDone, r.holder.failureCount = true, 0
+		t.missingCount--
+		t.Sink.FinishChunk(index)
+	}
+	return err
+}
+
+// recordFailure decides what the holder of a failed request may still be asked, and reports a damaged copy.
+func (t *transfer) recordFailure(now time.Time, r *request, err error) {
+	h, code := r.holder, link.GetCode(err)
+	if t.failure == nil || code != link.CodeUnavailable {
+		t.failure = fmt.Errorf("peer %016x: %w", h.peer.ID, err)
+	}
+	switch {
+	case r.err == nil:
+	case code == link.CodeCorrupt && r.chunks.CountChunks() > 1:
+		h.hasRefusedRange = true
+	case code == link.CodeCorrupt:
+		chunk := t.getChunk(r.chunks.First)
+		chunk.failedHolders = append(chunk.failedHolders, h)
+	case code != link.CodeUnavailable && code != link.CodeOverloaded:
+		h.failureCount = maxHolderAttempts
+	case r.read.StartedAt.After(h.failedAt):
+		h.failureCount, h.failedAt = h.failureCount+1, now
+	}
+	if bit := uint64(1) << h.index; IsDamaged(err) && t.File.DamagedHolders.Or(bit)&bit == 0 && t.File.IsFromCatalog && h.index < t.File.RecordedCount {
+		t.ReportDamage(t.File, h.peer.ID, err)
+	}
+}

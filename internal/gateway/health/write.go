@@ -1,0 +1,96 @@
+package health
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// writeWindowBytes is what a gateway has in flight to one peer. Further writes wait in arrival order, so that a
+	// saturated downlink finishes some files instead of advancing all.
+	writeWindowBytes = 4 * wire.PartSize
+	// A peer is backlogged while the writes that wait for its window need more than maxBacklogSeconds.
+	maxBacklogSeconds = 1
+	// downlinkFactor is the assumed ratio of a downlink to its uplink.
+	downlinkFactor = 8
+)
+
+type writeState struct {
+	meter       rateMeter
+	queuedBytes int64
+	// progressAt is when a write last finished, or the first of the queued ones began.
+	progressAt time.Time
+}
+
+// CallWrite is GuardCall for a call that sends length bytes. timeout starts once the peer's window admits them.
+func (p *Peer) CallWrite(ctx context.Context, length int64, timeout time.Duration, call func(context.Context, link.Caller) error) (err error) {
+	p.mutex.Lock()
+	if p.writes.queuedBytes += length; p.writes.queuedBytes == length {
+		p.writes.progressAt = time.Now()
+	}
+	isWaiting := p.writes.queuedBytes > writeWindowBytes
+	p.mutex.Unlock()
+	if isWaiting {
+		p.table.latePeers.addPeer(p)
+	}
+	if err = p.writeWindow.Acquire(ctx, length); err == nil {
+		err = p.GuardCall(ctx, timeout, call)
+		p.writeWindow.Release(length)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.writes.queuedBytes -= length; err == nil {
+		now := time.Now()
+		p.writes.meter.addSample(now, capacitySampleLifetime, float64(length), now.Sub(p.writes.progressAt).Seconds())
+		p.writes.progressAt = now
+	}
+	return err
+}
+
+// IsAcceptingWrites reports whether writes to the peer are in progress, and one has finished within timeout.
+func (p *Peer) IsAcceptingWrites(now time.Time, timeout time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.writes.queuedBytes > 0 && now.Sub(p.writes.progressAt) < timeout
+}
+
+func (p *Peer) isBacklogged(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	rate := p.writes.meter.getRate(now, capacitySampleLifetime, downlinkFactor*defaultBytesPerSecond)
+	return float64(p.writes.queuedBytes-writeWindowBytes) > maxBacklogSeconds*rate
+}
+
+// targetRing holds the targets of the latest uploads.
+type targetRing struct {
+	mutex sync.Mutex
+	peers [64]*Peer
+	count int
+}
+
+// RecordUpload notes that the peer is a target of a new upload.
+func (p *Peer) RecordUpload() {
+	ring := &p.table.recentTargets
+	ring.mutex.Lock()
+	defer ring.mutex.Unlock()
+	ring.peers[ring.count%len(ring.peers)] = p
+	ring.count++
+}
+
+// AreDownlinksSaturated reports whether most targets of the latest uploads are backlogged.
+func (t *Table) AreDownlinksSaturated() bool {
+	ring, now, backloggedCount := &t.recentTargets, time.Now(), 0
+	ring.mutex.Lock()
+	defer ring.mutex.Unlock()
+	peers := ring.peers[:min(ring.count, len(ring.peers))]
+	for _, peer := range peers {
+		if peer.isBacklogged(now) {
+			backloggedCount++
+		}
+	}
+	return 2*backloggedCount > len(peers)
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestPlayerStartsQuicklyAndDoesNotStall(t *testing.T) {
+	const bytesPerSecond, size = 500_000, 20_000_000
+	for _, isForwarded := range []bool{false, true} {
+		t.Run(fmt.Sprint("isForwarded=", isForwarded), func(t *testing.T) {
+			runSimulation(t, 3, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				if isForwarded {
+					g = c.startForwardingGateway(t, g)
+				}
+				for _, peer := range c.peers {
+					peer.uplink.Store(400_000)
+					peer.latency.Store(int64(100 * time.Millisecond))
+					peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: 400_000}
+				}
+				file, playedBytes := c.addFile(1, size, 1, 2, 3), int64(0)
+				// The second span crosses the end of a block, and the third reaches the end of the file.
+				for _, span := range [][2]int64{{0, 3_000_000}, {6_000_001, 10_000_000}, {18_000_000, size}} {
+					dueAt := time.Now().Add(600 * time.Millisecond)
+					for offset := span[0]; offset < span[1]; {
+						content, err := g.ReadRange(t.Context(), file.sha256, offset, -1, true)
+						testutil.RequireNoError(t, err)
+						var body bytes.Buffer
+						_, err = content.WriteTo(&body)
+						content.Close()
+						if err != nil || content.Length == 0 || !bytes.Equal(body.Bytes(), file.data[offset:offset+content.Length]) || time.Now().After(dueAt) {
+							t.Fatalf("%d bytes at %d returned %v, %v after they were due", content.Length, offset, err, time.Since(dueAt))
+						}
+						offset, playedBytes = offset+content.Length, playedBytes+content.Length
+						dueAt = dueAt.Add(time.Duration(content.Length) * time.Second / bytesPerSecond)
+						time.Sleep(time.Until(dueAt) - 2*time.Second)
+					}
+					time.Sleep(10 * time.Second)
+				}
+				if wastedBytes := c.countReadBytes() - playedBytes; wastedBytes > 4<<20 {
+					t.Errorf("two stops wasted %d bytes", wastedBytes)
+				}
+			})
+		})
+	}
+}

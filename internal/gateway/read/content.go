@@ -1,0 +1,155 @@
+package read
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+)
+
+// Content is a verified response. The caller closes it.
+type Content struct {
+	// Request.Length is the length of the response.
+	Request
+	FileSize int64
+	// CacheHit is true when this gateway had all the bytes.
+	CacheHit bool
+
+	reader        *Reader
+	file          File
+	pieces        []piece
+	inlinePieces  [2]piece
+	reservedBytes int64
+	// cipher is set once the response uses the disk.
+	cipher *crypt.FileCipher
+	// hasFailedWrite prevents recycling: a failed HTTP/2 write can return while the server still reads its bytes.
+	hasFailedWrite bool
+}
+
+// source says where bytes came from.
+type source uint8
+
+const (
+	sourceCache source = iota
+	sourceOwner
+	sourceHolders
+)
+
+// piece is consecutive chunks of a response, which are in buffer or else in pin.
+type piece struct {
+	chunks crypt.ChunkRange
+	buffer *cache.Buffer
+	pin    cache.Pin
+	source source
+	// cost is the argument of cache.Disk.Pin. It is 0 for bytes that another gateway caches.
+	cost float32
+}
+
+func releaseBuffers(pieces []piece) {
+	for _, p := range pieces {
+		if p.buffer != nil {
+			p.buffer.Release()
+		}
+	}
+}
+
+// startDeadline reads the clock only for a response that is not in memory.
+func (c *Content) startDeadline() {
+	length := c.Length
+	if c.IsPlayer {
+		length = min(length, cache.SegmentBytes)
+	}
+	if c.Deadline.IsZero() {
+		c.Deadline = time.Now().Add(c.reader.ComputeDeadline(length))
+	}
+}
+
+func (c *Content) build(ctx context.Context) (err error) {
+	if c.Length == 0 && c.FileSize > 0 {
+		return nil
+	}
+	chunks := crypt.CoverBytes(c.Offset, c.Length)
+	// A slow client keeps buffers alive after their eviction. One chunk is no more than its connection costs anyway.
+	if size := chunks.ExtendTo(cache.SegmentChunks, c.FileSize).GetPlainLength(c.FileSize); size > crypt.ChunkSize {
+		if c.Length > MaxBufferedBytes || !c.reader.ResponseMemory.TryAcquire(size) {
+			return c.buildOnDisk(ctx)
+		}
+		c.reservedBytes = size
+	}
+	if c.IsPlayer {
+		err = c.loadForPlayer(ctx)
+	} else {
+		c.pieces, err = c.appendRange(ctx, c.pieces, chunks)
+	}
+	if err != nil {
+		return err
+	}
+	needsHash := !c.file.IsHashed.Load()
+	for _, p := range c.pieces {
+		c.CacheHit, needsHash = c.CacheHit && p.source == sourceCache, needsHash || p.source == sourceHolders
+	}
+	if c.Length < c.FileSize || !needsHash {
+		return nil
+	}
+	digest := sha256.New()
+	for _, p := range c.pieces {
+		digest.Write(p.buffer.Data)
+	}
+	return c.checkHash(digest)
+}
+
+func (c *Content) checkHash(digest hash.Hash) error {
+	actual := [32]byte(digest.Sum(nil))
+	if c.file.IsHashed.Store(actual == c.file.SHA256); actual == c.file.SHA256 {
+		return nil
+	}
+	c.reader.Memory.DropFile(c.file.ID, c.FileSize)
+	c.reader.Disk.DropFile(c.file.ID)
+	c.reader.Logger.Error("authenticated chunks have the wrong content hash", "file_id", c.file.ID.String())
+	return fmt.Errorf("%w: the stored content has SHA-256 %x; expected %x", fetch.ErrUnavailable, actual, c.file.SHA256)
+}
+
+// WriteTo writes the whole response to writer.
+func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
+	for _, p := range c.pieces {
+		buffer := p.buffer
+		if buffer == nil {
+			if buffer, err = c.readPinned(p); err != nil {
+				return writtenBytes, err
+			}
+		}
+		count, err := writer.Write(buffer.SliceBytes(c.Offset, c.Length))
+		if writtenBytes += int64(count); err != nil {
+			c.hasFailedWrite = true
+			return writtenBytes, err
+		}
+		if p.buffer == nil {
+			buffer.Release()
+		}
+	}
+	return writtenBytes, nil
+}
+
+// Close releases the response's memory and disk space. A second call does nothing.
+func (c *Content) Close() { c.releasePieces(c.hasFailedWrite) }
+
+// releasePieces keeps the segments on disk for a retry if isUnfinished.
+func (c *Content) releasePieces(isUnfinished bool) {
+	for _, p := range c.pieces {
+		if p.pin != (cache.Pin{}) {
+			p.pin.Release(isUnfinished)
+		} else if p.buffer != nil && !c.hasFailedWrite {
+			p.buffer.Release()
+		}
+	}
+	if c.reservedBytes > 0 {
+		c.reader.ResponseMemory.Release(c.reservedBytes)
+	}
+	c.pieces, c.reservedBytes = nil, 0
+}

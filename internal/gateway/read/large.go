@@ -1,0 +1,141 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+)
+
+// A response that goes to the disk loads windowPartCount parts of partChunks at a time.
+const (
+	partChunks      = 32
+	windowPartCount = 4
+)
+
+// part is a load in a response's window.
+type part struct {
+	done          chan struct{}
+	pieces        []piece
+	err           error
+	reservedBytes int64
+}
+
+// buildOnDisk verifies the response, and pins each segment on the disk. It returns only when every load has ended.
+func (c *Content) buildOnDisk(ctx context.Context) (err error) {
+	if c.IsPlayer {
+		c.Length, c.IsPlayer = getFirstPlayerLength(&c.Request), false
+	}
+	c.startDeadline()
+	r, digest := c.reader, sha256.New()
+	rest := crypt.CoverBytes(c.Offset, c.Length).ExtendTo(cache.SegmentChunks, c.FileSize)
+	if err := c.checkSpace(rest); err != nil {
+		return err
+	}
+	c.cipher = r.Key.NewFileCipher(c.file.ID, c.FileSize)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for window := []*part(nil); len(window) > 0 || err == nil && rest.First < rest.End; {
+		if next := rest.GetPrefix(partChunks); err == nil && rest.First < rest.End && len(window) < windowPartCount {
+			// Only a response that holds no window memory waits for it, so responses cannot deadlock.
+			if size := next.GetPlainLength(c.FileSize); r.windowMemory.TryAcquire(size) || len(window) == 0 && r.windowMemory.Acquire(ctx, size) == nil {
+				rest.First, window = next.End, append(window, c.startPart(ctx, next))
+				continue
+			} else if len(window) == 0 {
+				return fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
+			}
+		}
+		oldest := window[0]
+		window = window[1:]
+		<-oldest.done
+		err = cmp.Or(err, oldest.err)
+		// The parts after a failure are pinned too, for the retry.
+		for _, p := range oldest.pieces {
+			if c.Length == c.FileSize {
+				digest.Write(p.buffer.Data)
+			}
+			err = cmp.Or(err, c.keepPiece(p))
+		}
+		if r.windowMemory.Release(oldest.reservedBytes); err != nil {
+			cancel()
+		}
+	}
+	if err != nil || c.Length < c.FileSize {
+		return err
+	}
+	return c.checkHash(digest)
+}
+
+// checkSpace refuses a response whose missing segments fit neither on the disk nor in memory. It reserves nothing.
+func (c *Content) checkSpace(chunks crypt.ChunkRange) error {
+	r := c.reader
+	excessBytes := r.ResponseMemory.GetUsed() - r.ResponseMemory.Limit
+	for segment := range chunks.SplitAt(cache.SegmentChunks) {
+		if !r.Disk.Contains(cache.GetKey(c.file.ID, segment)) {
+			excessBytes += cache.SegmentBytes
+		}
+	}
+	if excessBytes <= 0 {
+		return nil
+	}
+	if err := r.Disk.CheckSpace(excessBytes); err != nil {
+		return fmt.Errorf("%w: %w", fetch.ErrOverloaded, err)
+	}
+	return nil
+}
+
+// startPart takes over the window memory of chunks. Each part is due when a download at the slowest timely rate needs it.
+func (c *Content) startPart(ctx context.Context, chunks crypt.ChunkRange) *part {
+	p := &part{done: make(chan struct{}), reservedBytes: chunks.GetPlainLength(c.FileSize)}
+	loader := &Content{Request: c.Request, FileSize: c.FileSize, reader: c.reader, file: c.file}
+	laterBytes := max(c.Offset+c.Length-chunks.End*crypt.ChunkSize, 0)
+	loader.Deadline = c.Deadline.Add(deadlineBase - c.reader.ComputeDeadline(laterBytes))
+	loader.IsContinuation = c.IsContinuation || chunks.GetPlainOffset()-c.Offset >= windowPartCount*partChunks*crypt.ChunkSize
+	c.reader.StartGoroutine(func() {
+		defer close(p.done)
+		if p.pieces, p.err = loader.appendRange(ctx, nil, chunks); p.err != nil {
+			releaseBuffers(p.pieces)
+			p.pieces = nil
+		}
+	})
+	return p
+}
+
+// keepPiece moves whole segments from a buffer to the disk. If the disk fails, the rest stays in memory.
+func (c *Content) keepPiece(p piece) error {
+	defer p.buffer.Release()
+	c.CacheHit = c.CacheHit && p.source == sourceCache
+	for segment := range p.chunks.SplitAt(cache.SegmentChunks) {
+		plain := p.buffer.SliceBytes(segment.GetPlainOffset(), cache.SegmentBytes)
+		pin, err := c.reader.Disk.Pin(cache.GetKey(c.file.ID, segment), c.cipher, plain, p.cost)
+		switch {
+		case err == nil:
+			c.pieces = append(c.pieces, piece{chunks: segment, pin: pin})
+		case c.reader.ResponseMemory.TryAcquire(cache.SegmentBytes):
+			c.reservedBytes += cache.SegmentBytes
+			c.pieces = append(c.pieces, piece{chunks: segment, buffer: copySegment(p.buffer, segment)})
+		default:
+			return fmt.Errorf("%w: store a response of %d bytes: %w", fetch.ErrOverloaded, c.Length, err)
+		}
+	}
+	return nil
+}
+
+// readPinned loads a segment again if the disk has damaged it since its verification.
+func (c *Content) readPinned(p piece) (*cache.Buffer, error) {
+	if buffer := p.pin.Read(c.cipher); buffer != nil {
+		return buffer, nil
+	}
+	c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true}
+	pieces, err := c.appendRange(c.reader.Context, nil, p.chunks)
+	if err != nil {
+		c.reader.Logger.Error("response aborted: the disk damaged a segment, and no holder returned it", "error", err)
+		return nil, err
+	}
+	return pieces[0].buffer, nil
+}

@@ -1,0 +1,120 @@
+package read
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// maxOwnerAttempts allows for the next owner after the first one's failure.
+	maxOwnerAttempts = 2
+	// maxForwardedDeadline keeps a deadline within its field.
+	maxForwardedDeadline = time.Hour
+	// A range that a gateway is asked for popularRequestCount times within a second is kept in its memory.
+	popularRequestCount = 4
+	// One player sends several requests for a block within a second.
+	popularPlayerRequestCount = 48
+)
+
+// popularityTable counts the requests of the current second. A slot has a range's tag, the second and the count.
+type popularityTable [1 << 12]atomic.Uint64
+
+// addRequest reports whether the range that starts at offset is popular. It may lose a concurrent request.
+func (t *popularityTable) addRequest(file *File, offset int64, threshold uint64) bool {
+	key := (binary.BigEndian.Uint64(file.ID[8:]) + uint64(offset)) * 0x9e3779b97f4a7c15
+	slot, tag := &t[key>>52], (key+uint64(time.Now().Unix()))<<8
+	count := slot.Load() - tag
+	if count > threshold {
+		count = 0
+	}
+	slot.Store(tag + min(count+1, threshold))
+	return count+1 >= threshold
+}
+
+// findOwner returns the gateway to ask for a request within one block, or nil if this one must load it.
+func (r *Reader) findOwner(file *File, request *Request) link.Caller {
+	if r.GetOwner == nil || request.IsForwarded || !file.IsConfirmed {
+		return nil
+	}
+	return r.GetOwner(owner.ComputeKey(file.SHA256, request.Offset))
+}
+
+func encodeRequest(file *File, request *Request) *wire.ReadSegmentRequest {
+	message := &wire.ReadSegmentRequest{
+		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, IsContinuation: request.IsContinuation, ClientId: request.ClientID,
+		ReadDeadlineMs: int32(min(max(time.Until(request.Deadline), -time.Second), maxForwardedDeadline).Milliseconds()) | 1,
+	}
+	if request.IsBulk {
+		message.Kind = wire.ReadSegmentRequest_KIND_BULK
+	} else if request.IsPlayer {
+		message.Kind = wire.ReadSegmentRequest_KIND_PLAYER
+	}
+	return message
+}
+
+// askOwner returns the whole chunks of a request, or for a player a prefix of them. Both results are nil if this
+// gateway must ask the holders.
+func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*cache.Buffer, error) {
+	for range maxOwnerAttempts {
+		caller := r.findOwner(file, request)
+		if caller == nil {
+			break
+		}
+		response, data, err := wire.ReadSegment.CallWithPayload(ctx, caller, encodeRequest(file, request), nil)
+		length := int64(len(data))
+		switch {
+		case err == nil && (length == request.Length || request.IsPlayer && length > 0 && length < request.Length):
+			r.ForwardedBytes.Add(float64(length))
+			if response.IsHashed {
+				file.IsHashed.Store(true)
+			}
+			return cache.NewBuffer(crypt.CoverBytes(request.Offset, length), data), nil
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
+		case link.GetCode(err) == link.CodeFull:
+			return nil, fmt.Errorf("%w: %w", fetch.ErrOverloaded, fetch.ErrSaturated)
+		case !link.IsTransportError(err) && link.GetCode(err) != link.CodeUnavailable:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// ServeSegment answers another gateway's request for a range that lies within the file and one block.
+// link.CodeFull means that the holders are saturated, so that asking them from another gateway would not help.
+func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.ReadSegmentRequest) (*wire.ReadSegmentResponse, []byte, error) {
+	request := Request{
+		Offset: message.Offset, Length: message.Length, IsForwarded: true, IsPlayer: message.Kind == wire.ReadSegmentRequest_KIND_PLAYER,
+		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation, ClientID: message.ClientId},
+	}
+	if message.ReadDeadlineMs != 0 {
+		request.Deadline = time.Now().Add(time.Duration(message.ReadDeadlineMs) * time.Millisecond)
+	}
+	if message.Kind == wire.ReadSegmentRequest_KIND_READ_AHEAD {
+		r.startReadAhead(file, request)
+		return nil, nil, nil
+	}
+	content, err := r.Read(ctx, file, request)
+	if errors.Is(err, fetch.ErrSaturated) {
+		return nil, nil, link.Errorf(link.CodeFull, "%w", err)
+	} else if err != nil {
+		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
+	}
+	defer content.Close()
+	payload := bytes.NewBuffer(bufferpool.Get(int(content.Length))[:0])
+	_, err = content.WriteTo(payload)
+	return &wire.ReadSegmentResponse{IsHashed: content.Length == file.Size}, payload.Bytes(), err
+}

@@ -1,0 +1,127 @@
+// Package read turns a located file into a verified response.
+//
+// A range comes from memory, from the gateway that owns its block, from the disk, or from the holders, in that order.
+// No byte leaves the package before every byte of its response is verified. All exported types but Content are safe
+// for concurrent use.
+package read
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/link"
+)
+
+const (
+	// MaxBufferedBytes is the length of the longest response that is kept in memory while the disk works.
+	MaxBufferedBytes = 8 << 20
+	// Responses that do not fit in responseMemoryBytes go to the disk, through windows that wait for windowMemoryBytes.
+	responseMemoryBytes = 512 << 20
+	windowMemoryBytes   = 512 << 20
+
+	deadlineBase    = time.Second
+	deadlinePerByte = 2 * time.Microsecond
+	// maxDeadline prevents an overflow when Config.SizeScale is small.
+	maxDeadline = 365 * 24 * time.Hour
+	// A range of minBulkBytes in a file above MaxBufferedBytes is taken for one of a download's many parts.
+	minBulkBytes = 1 << 20
+)
+
+// File is a located file that the caller has established to exist.
+type File struct {
+	*fetch.File
+	SHA256 [32]byte
+	// IsConfirmed means that the file existed after the read began, so cached bytes may be used.
+	IsConfirmed bool
+	// IsHashed is set once a whole read had the expected SHA-256.
+	IsHashed *atomic.Bool
+}
+
+// Request is a range within a file.
+type Request struct {
+	Offset, Length int64
+	// IsPlayer permits a shorter response, and starts read-ahead.
+	IsPlayer bool
+	// IsForwarded marks another gateway's request, which is not passed on, so gateways cannot form a cycle.
+	IsForwarded bool
+	// Terms are derived from the range if Deadline is zero.
+	fetch.Terms
+}
+
+// Config is what a Reader depends on.
+type Config struct {
+	Key     crypt.Key
+	Memory  *cache.Memory
+	Disk    *cache.Disk
+	Fetcher *fetch.Fetcher
+	// GetOwner, if not nil, returns the gateway that owns the block with a key, or nil for this one.
+	GetOwner func(key uint64) link.Caller
+	// Admit returns when the gateway has the CPU time for a request. Expedite moves a waiting ticket forward.
+	Admit    func(ctx context.Context, ticket *admission.Ticket, request *Request) error
+	Expedite func(*admission.Ticket)
+	// Context ends the work that runs through StartGoroutine.
+	Context        context.Context
+	StartGoroutine func(func())
+	// SizeScale divides the length from which a deadline is computed.
+	SizeScale                      float64
+	CoalescedReads, ForwardedBytes prometheus.Counter
+	Logger                         *slog.Logger
+}
+
+// Reader builds responses.
+type Reader struct {
+	Config
+	// ResponseMemory bounds the bytes that wait in memory for clients.
+	ResponseMemory admission.Budget
+	windowMemory   *semaphore.Weighted
+	flights        flightTable
+	popularity     popularityTable
+}
+
+// NewReader returns a Reader.
+func NewReader(config Config) *Reader {
+	return &Reader{
+		Config: config, ResponseMemory: admission.Budget{Limit: responseMemoryBytes}, windowMemory: semaphore.NewWeighted(windowMemoryBytes),
+		flights: flightTable{entries: map[flightKey]*flight{}},
+	}
+}
+
+// ComputeDeadline returns the time within which a read of length bytes should finish.
+func (r *Reader) ComputeDeadline(length int64) time.Duration {
+	return time.Duration(min(float64(deadlineBase)+float64(length)/r.SizeScale*float64(deadlinePerByte), float64(maxDeadline)))
+}
+
+// Read returns the verified bytes of a range that lies within the file.
+func (r *Reader) Read(ctx context.Context, file File, request Request) (*Content, error) {
+	if request.Deadline.IsZero() {
+		request.ClientID = admission.GetClientID(ctx)
+		request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
+		request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
+	}
+	if request.IsPlayer {
+		request.Length = selectPlayerLength(&request)
+	}
+	c := &Content{FileSize: file.Size, CacheHit: true, reader: r, file: file, Request: request}
+	c.pieces = c.inlinePieces[:0]
+	if err := c.build(ctx); err != nil {
+		c.releasePieces(true)
+		return nil, err
+	}
+	return c, nil
+}
+
+// CountFlights returns the number of segments that are being loaded.
+func (r *Reader) CountFlights() int64 {
+	r.flights.mutex.Lock()
+	defer r.flights.mutex.Unlock()
+	return int64(len(r.flights.entries))
+}
