@@ -67,7 +67,7 @@ func controlPeer(command *cobra.Command, directory string, change peer.Change) e
 }
 
 func formatPeerStatus(status peer.Status) string {
-	state, quota, uplink := "running", "unlimited", "unlimited"
+	state, quota := "running", "unlimited"
 	switch {
 	case !status.Running:
 		state = "stopped"
@@ -79,9 +79,6 @@ func formatPeerStatus(status peer.Status) string {
 	if status.QuotaBytes > 0 {
 		quota = cliutil.FormatBytes(status.QuotaBytes)
 	}
-	if status.UplinkBytesPerSecond > 0 {
-		uplink = humanize.SIWithDigits(float64(8*status.UplinkBytesPerSecond), 2, "bit/s")
-	}
 	var text strings.Builder
 	printRow := func(label, value string) { fmt.Fprintf(&text, "%-10s %s\n", label+":", value) }
 	printRow("Peer", strings.TrimSpace(status.Name+" "+status.PeerID))
@@ -91,7 +88,7 @@ func formatPeerStatus(status peer.Status) string {
 		printRow("Files", humanize.Comma(status.FileCount))
 	}
 	printRow("Used", cliutil.FormatBytes(status.UsedBytes)+" of "+quota)
-	printRow("Uplink", uplink)
+	printRow("Uplink", formatUplink(status))
 	switch {
 	case status.Leaving:
 		printRow("Leaving", formatRelease(status))
@@ -99,6 +96,20 @@ func formatPeerStatus(status peer.Status) string {
 		printRow("Releasing", formatRelease(status))
 	}
 	return text.String()
+}
+
+func formatUplink(status peer.Status) string {
+	formatRate := func(bytesPerSecond int64) string { return humanize.SIWithDigits(float64(8*bytesPerSecond), 2, "bit/s") }
+	text := formatRate(status.MeasuredUplink.BytesPerSecond) + " measured"
+	if status.MeasuredUplink.BytesPerSecond == 0 {
+		text = "not measured"
+	} else if status.MeasuredUplink.IsLowerBound {
+		text = "at least " + text
+	}
+	if status.UplinkBytesPerSecond > 0 {
+		return text + ", limited to " + formatRate(status.UplinkBytesPerSecond)
+	}
+	return text + ", no limit"
 }
 
 func formatRelease(status peer.Status) string {

@@ -67,6 +67,9 @@ type Conn struct {
 	lastCallID uint32
 	incoming   map[uint32]*incomingCall
 	admission  admission
+	// markers is nil unless the connection has an adaptive Uplink. Its keys are call IDs.
+	markers            map[uint32]marker
+	lastIncomingCallID uint32
 
 	isWriting bool
 	// The goroutine that has set isWriting owns batchSize and isBatchFull.
@@ -111,7 +114,7 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 	}
 	c.handlerContext = context.WithValue(context.Background(), connKey{}, c)
 	transport.isBatching = true
-	if options.Uplink.isLimited() {
+	if options.Uplink != nil {
 		c.share.wake = make(chan struct{}, 1)
 	}
 	if options.IdleTimeout > 0 {
@@ -121,6 +124,10 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 	}
 	if options.SendDelay > 0 {
 		c.startSendDelay()
+	}
+	if options.Uplink != nil && options.Uplink.isAdaptive {
+		c.markers = make(map[uint32]marker)
+		options.Uplink.attach(c)
 	}
 	if options.OnOpen != nil {
 		options.OnOpen(c)
@@ -138,6 +145,9 @@ func (c *Conn) run() {
 		err = reader.readFrame()
 	}
 	c.fail(err)
+	if c.markers != nil {
+		c.options.Uplink.detach(c)
+	}
 	c.tasks.Wait()
 }
 
@@ -184,16 +194,21 @@ func (c *Conn) startCall(call *outgoingCall, request Request) (isWriter, shouldY
 	if len(c.outgoing) >= maxOutgoingCalls {
 		return false, false, Errorf(CodeOverloaded, "connection to %v already has %d calls in progress", c.RemoteAddr(), maxOutgoingCalls)
 	}
-	c.lastCallID++
-	for c.outgoing[c.lastCallID] != nil {
-		c.lastCallID++
-	}
-	call.request.callID = c.lastCallID
+	call.request.callID = c.allocateCallIDLocked()
 	call.request.setBody(request.Header, request.Payload)
-	c.outgoing[c.lastCallID] = call
+	c.outgoing[call.request.callID] = call
 	c.queue.push(&call.request)
 	isWriter = c.claimWriterLocked()
 	return isWriter, isWriter && c.canGrowBatchLocked(), nil
+}
+
+func (c *Conn) allocateCallIDLocked() uint32 {
+	for {
+		c.lastCallID++
+		if _, isMarker := c.markers[c.lastCallID]; !isMarker && c.outgoing[c.lastCallID] == nil {
+			return c.lastCallID
+		}
+	}
 }
 
 // abandonCall fails a call that has no result yet, and tells the remote side if it has received the request.

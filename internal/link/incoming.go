@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 )
@@ -66,24 +65,16 @@ func (c *Conn) beginIncoming(request envelope) (*incomingCall, error) {
 	if c.incoming[request.callID] != nil {
 		return nil, newFrameError("call ID %d is already in use", request.callID)
 	}
+	c.lastIncomingCallID = request.callID
+	if request.method == markerMethod {
+		return nil, c.answerMarkerLocked(request.callID)
+	}
 	if err := c.admission.admit(&request, &c.options); err != nil {
-		return nil, c.rejectLocked(request.callID, err)
+		return nil, c.respondUrgentlyLocked(request.callID, GetCode(err), []byte(err.Error()))
 	}
 	call := &incomingCall{request: request}
 	c.incoming[request.callID] = call
 	return call, nil
-}
-
-// rejectLocked answers through the control queue, which holds no request slot. The reason must be a small message.
-func (c *Conn) rejectLocked(callID uint32, reason error) error {
-	if len(c.queue.control) > maxControlBytes {
-		return fmt.Errorf("remote side sends requests but has not read %d bytes of rejections", len(c.queue.control))
-	}
-	response := message{kind: frameResponse, envelope: envelope{callID: callID, code: GetCode(reason)}}
-	response.setBody([]byte(reason.Error()), nil)
-	c.queue.control = response.appendFrame(c.queue.control, response.getSize())
-	c.startWriterLocked()
-	return nil
 }
 
 func (c *Conn) startHandler(call *incomingCall, header, payload []byte) {

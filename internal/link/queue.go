@@ -173,12 +173,12 @@ func (q *sendQueue) addQueuedBytes(m *message, delta int) {
 }
 
 // fill appends frames to the empty batch until it has about budget bytes; it exceeds the budget by less than 1 KiB.
-// It calls onSent for each message that it finishes.
-func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*message)) {
+// It calls onSent for each message that it finishes, and reports whether it appended bulk data.
+func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*message)) (hasBulk bool) {
 	if len(q.control) > budget {
 		b.appendBytes(q.control[:budget])
 		q.control = q.control[budget:]
-		return
+		return false
 	}
 	b.appendBytes(q.control)
 	q.control = nil
@@ -192,7 +192,9 @@ func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*mess
 	}
 	for allowBulk && b.size < budget && q.getDemand().hasBulk() {
 		q.appendFrame(b, q.selectBulkLane(), min(max(budget-b.size, minFrameData), maxFrameData), onSent)
+		hasBulk = true
 	}
+	return hasBulk
 }
 
 func (q *sendQueue) appendFrame(b *batch, lane uint8, dataLimit int, onSent func(*message)) {

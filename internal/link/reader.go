@@ -162,7 +162,8 @@ func (c *Conn) beginResponse(callID uint32, size int) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.outgoing[callID] != nil
+	_, isMarker := c.markers[callID]
+	return isMarker || c.outgoing[callID] != nil
 }
 
 func (r *frameReader) readData(partial *partialMessage, length int) (err error) {
@@ -203,5 +204,6 @@ func (r *frameReader) deliver(complete *partialMessage) {
 	}
 	r.conn.mu.Lock()
 	defer r.conn.mu.Unlock()
+	r.conn.finishMarkerLocked(complete.callID, result.response)
 	r.conn.finishCallLocked(complete.callID, result)
 }

@@ -108,16 +108,21 @@ func (c *Conn) takeBatch() (*batch, time.Duration) {
 	}
 	waiting.deadline = c.queue.postponeLateMessages()
 	var next *batch
+	hasBulk := false
 	fill := func(budget int, allowBulk bool) int {
 		next = batchPool.Get().(*batch)
-		c.queue.fill(next, min(budget, c.batchSize), allowBulk, c.finishMessageLocked)
+		hasBulk = c.queue.fill(next, min(budget, c.batchSize), allowBulk, c.finishMessageLocked)
 		return next.computeWireSize()
 	}
-	if !uplink.isLimited() {
+	if uplink == nil {
 		fill(c.batchSize, true)
 		return next, 0
 	}
-	delay := uplink.send(&c.share, waiting, time.Now(), fill)
+	now := time.Now()
+	delay := uplink.send(&c.share, waiting, now, fill)
+	if hasBulk && uplink.isAdaptive {
+		c.markBatchLocked(next, now)
+	}
 	return next, delay
 }
 

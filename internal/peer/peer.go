@@ -65,9 +65,10 @@ type daemon struct {
 	enrollmentMutex sync.Mutex
 	saveWakeup      chan struct{}
 	// settings is replaced, never modified, with settingsMutex held. A signal on specWakeup has the links declare it.
-	settings      atomic.Pointer[Settings]
-	settingsMutex sync.Mutex
-	specWakeup    chan struct{}
+	settings         atomic.Pointer[Settings]
+	settingsMutex    sync.Mutex
+	specWakeup       chan struct{}
+	uplinkSaveWakeup chan struct{}
 	// activityWakeup is signalled by requests that allocate buffers.
 	activityWakeup  chan struct{}
 	linkedAddresses atomic.Pointer[[]string]
@@ -95,14 +96,15 @@ func Run(ctx context.Context, config Config) error {
 // runDaemon locks and serves the files that are now at the data directory's path.
 func runDaemon(ctx context.Context, config Config) error {
 	d := &daemon{
-		directory:      config.DataDirectory,
-		logger:         config.Logger,
-		bootID:         rand.Uint64(),
-		startTime:      time.Now(),
-		sendDelay:      config.SendDelay,
-		saveWakeup:     make(chan struct{}, 1),
-		specWakeup:     make(chan struct{}, 1),
-		activityWakeup: make(chan struct{}, 1),
+		directory:        config.DataDirectory,
+		logger:           config.Logger,
+		bootID:           rand.Uint64(),
+		startTime:        time.Now(),
+		sendDelay:        config.SendDelay,
+		saveWakeup:       make(chan struct{}, 1),
+		specWakeup:       make(chan struct{}, 1),
+		uplinkSaveWakeup: make(chan struct{}, 1),
+		activityWakeup:   make(chan struct{}, 1),
 	}
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
 		return err
@@ -145,6 +147,8 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if settings.Leaving && !hasFile(d.directory, identityFileName) && pack.MeasureBytes(d.directory) == 0 {
 		return errLeft
 	}
+	d.uplink.Store(link.NewUplink(0))
+	d.uplink.Load().RestoreMeasurement(loadMeasurement(d.directory))
 	storedQuotaBytes := settings.QuotaBytes
 	if config.UpdateSettings != nil {
 		config.UpdateSettings(&settings)
@@ -199,6 +203,8 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 		}
 	})
 	workers.Go(func() { d.maintainControl(serveCtx) })
+	workers.Go(func() { d.measureUplink(serveCtx) })
+	workers.Go(func() { d.saveMeasurements(serveCtx) })
 	workers.Go(func() { d.watchDirectory(serveCtx) })
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
@@ -225,9 +231,8 @@ func (d *daemon) adoptSettings(settings Settings) error {
 	if err := settings.save(d.directory); err != nil {
 		return err
 	}
-	if previous := d.settings.Swap(&settings); previous == nil || previous.UplinkBytesPerSecond != settings.UplinkBytesPerSecond {
-		d.uplink.Store(link.NewUplink(settings.UplinkBytesPerSecond))
-	}
+	d.settings.Store(&settings)
+	d.uplink.Load().SetLimit(settings.UplinkBytesPerSecond)
 	d.store.SetQuota(settings.QuotaBytes)
 	d.resetRelease()
 	return nil

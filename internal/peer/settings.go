@@ -153,7 +153,7 @@ func removePeerFiles(directory string) error {
 	if err := pack.Destroy(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{controlFileName, identityFileName, settingsFileName} {
+	for _, name := range []string{controlFileName, uplinkFileName, identityFileName, settingsFileName} {
 		leftovers, _ := fs.Glob(os.DirFS(directory), "."+name+".tmp*") // The pattern is valid.
 		for _, name := range append(leftovers, name) {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/pack"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const controlRetryDelay = 100 * time.Millisecond
 
-// Status describes a peer. A stopped peer has only its identity, settings and UsedBytes.
+// Status describes a peer. A stopped peer has only its identity, settings, UsedBytes and MeasuredUplink.
 type Status struct {
 	Running bool   `json:"running"`
 	PeerID  string `json:"peer_id"`
@@ -25,6 +26,8 @@ type Status struct {
 	Accepting bool  `json:"accepting"`
 	UsedBytes int64 `json:"used_bytes"`
 	FileCount int64 `json:"file_count"`
+	// MeasuredUplink is the capacity of the link, which may exceed the volunteer's limit.
+	MeasuredUplink link.Measurement `json:"measured_uplink"`
 	// Release is set while the peer leaves or exceeds its quota.
 	Release *ReleaseProgress `json:"release,omitempty"`
 }
@@ -54,6 +57,7 @@ func newStatus(settings Settings, stored *enrollment, diskBytes int64) Status {
 func (d *daemon) getStatus() Status {
 	status, health := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes), d.getHealth()
 	status.Running, status.Serving, status.Accepting, status.UsedBytes = true, health.Serving, health.Accepting, health.UsedBytes
+	status.MeasuredUplink = d.uplink.Load().GetMeasurement()
 	if addresses := d.linkedAddresses.Load(); addresses != nil {
 		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
 	}
@@ -125,7 +129,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		err = settings.save(directory)
 	}
 	status := newStatus(settings, stored, getDiskBytes(directory))
-	status.UsedBytes = pack.MeasureBytes(directory)
+	status.UsedBytes, status.MeasuredUplink = pack.MeasureBytes(directory), loadMeasurement(directory)
 	return status, err
 }
 

@@ -70,8 +70,10 @@ type PeerSpec struct {
 	QuotaBytes int64  `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// Zero means unlimited.
 	UplinkBytesPerSecond int64 `protobuf:"varint,5,opt,name=uplink_bytes_per_second,json=uplinkBytesPerSecond,proto3" json:"uplink_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last PeerHealth.measured_uplink_bytes_per_second that a coordinator recorded. Gateways discard a peer's own value.
+	MeasuredUplinkBytesPerSecond int64 `protobuf:"varint,6,opt,name=measured_uplink_bytes_per_second,json=measuredUplinkBytesPerSecond,proto3" json:"measured_uplink_bytes_per_second,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -135,6 +137,13 @@ func (x *PeerSpec) GetQuotaBytes() int64 {
 func (x *PeerSpec) GetUplinkBytesPerSecond() int64 {
 	if x != nil {
 		return x.UplinkBytesPerSecond
+	}
+	return 0
+}
+
+func (x *PeerSpec) GetMeasuredUplinkBytesPerSecond() int64 {
+	if x != nil {
+		return x.MeasuredUplinkBytesPerSecond
 	}
 	return 0
 }
@@ -1566,14 +1575,15 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\xd7\x01\n" +
+	"\x05Empty\"\x9f\x02\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
 	"\anetwork\x18\x03 \x01(\tR\anetwork\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x125\n" +
-	"\x17uplink_bytes_per_second\x18\x05 \x01(\x03R\x14uplinkBytesPerSecondB\x14\n" +
+	"\x17uplink_bytes_per_second\x18\x05 \x01(\x03R\x14uplinkBytesPerSecond\x12F\n" +
+	" measured_uplink_bytes_per_second\x18\x06 \x01(\x03R\x1cmeasuredUplinkBytesPerSecondB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +

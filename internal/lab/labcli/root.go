@@ -26,6 +26,7 @@ func NewRootCommand() *cobra.Command {
 		newCompareCommand(),
 		newDemoCommand(),
 		newGroupsCommand(),
+		newHouseholdCommand(),
 		newImportHistoryCommand(),
 		newLoadCommand(),
 		newMergeCommand(),

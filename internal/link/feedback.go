@@ -1,0 +1,163 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link/congestion"
+)
+
+const (
+	// A marker follows quantaPerMarker quanta or markerInterval of a connection's bulk data, and its last byte.
+	quantaPerMarker = 3
+	markerInterval  = 30 * time.Millisecond
+	// A marker behind more than maxUnqueuedBytes may wait for TCP's congestion window, which resembles a queue in the
+	// modem. An idle connection is then probed every probeInterval.
+	maxUnqueuedBytes = 12 << 10
+	probeInterval    = 25 * time.Millisecond
+	// Probes are at least minProbeSpacingBytes of the rate apart, which limits their share of a slow link.
+	minProbeSpacingBytes = 8 << 10
+	// slowStartRoundTrips is the time after which a busy connection's congestion window has grown to fit the link.
+	slowStartRoundTrips = 12
+	// Probes stop after probeTimeout without progress of bulk data.
+	probeTimeout = 2 * time.Second
+)
+
+// marker is a sample that awaits its answer.
+type marker = congestion.Sample
+
+// flow is what an Uplink knows about one connection's path. The Uplink's mutex guards it.
+type flow struct {
+	path congestion.Path
+	// hasValidBase is set once the path was sampled without congestion. Before that, its base round trip may
+	// include the queue.
+	hasValidBase bool
+	// unacknowledgedBytes is the bulk data without an answer, of which unmarkedBytes has no marker yet.
+	unacknowledgedBytes, unmarkedBytes int
+	pendingProbeCount                  int
+	followsIdle                        bool
+	markedAt, busySince                time.Time
+}
+
+func (f *flow) isInSlowStart(now time.Time) bool {
+	return now.Sub(f.busySince) < slowStartRoundTrips*f.path.GetBaseRoundTrip()
+}
+
+// checkWindow reports whether further bytes would probably wait in the kernel, and whether they must not be sent: slow
+// start releases what has waited at twice the link's rate, so it gets no more than fills the path.
+func (f *flow) checkWindow(rate float64, now time.Time) (isStalled, isBlocked bool) {
+	markedBytes := f.unacknowledgedBytes - f.unmarkedBytes
+	if f.path.IsLocal() {
+		return false, false
+	}
+	pathBytes := max(int(rate*(f.path.GetBaseRoundTrip()+quantaPerMarker*quantumDuration).Seconds()), maxUnqueuedBytes)
+	return markedBytes > f.path.GetWindow(now), markedBytes > pathBytes && f.isInSlowStart(now)
+}
+
+// attach adds a connection, and samples its path before it carries data.
+func (u *Uplink) attach(conn *Conn) {
+	u.mu.Lock()
+	u.conns = append(u.conns, conn)
+	u.mu.Unlock()
+	conn.sendProbe()
+}
+
+func (u *Uplink) detach(conn *Conn) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.conns = slices.DeleteFunc(u.conns, func(other *Conn) bool { return other == conn })
+}
+
+// recordBulk counts a batch with bulk data, and returns the marker that must follow it, if any.
+func (u *Uplink) recordBulk(share *uplinkShare, size int, isLast bool, now time.Time) (due marker, isDue bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if share.path.IsLocal() {
+		return marker{}, false
+	}
+	if share.unacknowledgedBytes == 0 {
+		share.busySince = now
+	}
+	share.unacknowledgedBytes += size
+	share.unmarkedBytes += size
+	share.followsIdle = share.followsIdle || !u.idleSince.IsZero() && now.Sub(u.idleSince) > quantumDuration && !u.isMeasuring
+	u.idleSince, u.progressAt = time.Time{}, now
+	if isLast && len(u.waiters) == 0 {
+		u.idleSince = now
+	}
+	if !u.isProbing && share.unacknowledgedBytes > maxUnqueuedBytes {
+		u.isProbing = true
+		time.AfterFunc(0, u.probeIdleConn)
+	}
+	if !isLast && share.unmarkedBytes < quantaPerMarker*u.quantum && now.Sub(share.markedAt) < markerInterval {
+		return marker{}, false
+	}
+	due = marker{
+		SentAt: now, ByteCount: share.unmarkedBytes, FollowsIdle: share.followsIdle,
+		MayIncludeKernelWait: share.unacknowledgedBytes > maxUnqueuedBytes, IsInSlowStart: share.isInSlowStart(now),
+	}
+	share.unmarkedBytes, share.followsIdle, share.markedAt = 0, false, now
+	return due, true
+}
+
+// forgetMarker releases the bytes of a marker that could not be sent.
+func (u *Uplink) forgetMarker(share *uplinkShare, unsent marker) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	share.unacknowledgedBytes -= unsent.ByteCount
+}
+
+func (u *Uplink) startProbe(share *uplinkShare, now time.Time) marker {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	share.pendingProbeCount++
+	return marker{SentAt: now}
+}
+
+func (u *Uplink) finishMarker(share *uplinkShare, sample marker, timestamp time.Duration, now time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	share.unacknowledgedBytes -= sample.ByteCount
+	if sample.ByteCount == 0 {
+		share.pendingProbeCount--
+	} else {
+		u.progressAt = now
+	}
+	sample.Delay = share.path.AddSample(sample.SentAt, now, timestamp, sample.ByteCount)
+	sample.BaseRoundTrip = share.path.GetBaseRoundTrip()
+	switch {
+	case share.path.IsLocal():
+	case share.hasValidBase:
+		u.controller.AddSample(sample, now)
+	default:
+		share.hasValidBase = !u.controller.IsCongested(now)
+	}
+	u.signalNextWaiter(now)
+}
+
+// probeIdleConn sends one probe, and schedules the next while a connection's markers may wait in the kernel.
+func (u *Uplink) probeIdleConn() {
+	u.mu.Lock()
+	var idle *Conn
+	isNeeded := false
+	for _, conn := range u.conns {
+		switch share := &conn.share; {
+		case share.path.IsLocal():
+		case share.unacknowledgedBytes > maxUnqueuedBytes:
+			isNeeded = time.Since(u.progressAt) < probeTimeout
+		case share.hasValidBase && (idle == nil || share.pendingProbeCount < idle.share.pendingProbeCount):
+			idle = conn
+		}
+	}
+	if u.isProbing = isNeeded; isNeeded {
+		delay := probeInterval
+		if u.rate > 0 {
+			delay = max(delay, u.getSendTime(minProbeSpacingBytes))
+		}
+		time.AfterFunc(delay, u.probeIdleConn)
+	}
+	u.mu.Unlock()
+	if isNeeded && idle != nil {
+		idle.sendProbe()
+	}
+}
