@@ -69,6 +69,7 @@ func (d *daemon) getHealth() *wire.PeerHealth {
 	health := d.store.GetHealth()
 	health.Releasing = d.releaser.isActive.Load()
 	health.Accepting = health.Accepting && !health.Releasing
+	health.MeasuredUplinkBytesPerSecond = d.getUsableUplink()
 	return health
 }
 
