@@ -22,6 +22,11 @@ type Process struct {
 // Start runs command with its output appended to the file at logPath. It calls onUnexpectedExit if the process exits
 // before Kill or Stop is called.
 func Start(command *exec.Cmd, logPath string, onUnexpectedExit func(*os.ProcessState)) (*Process, error) {
+	return StartWithin(func(start func() error) error { return start() }, command, logPath, onUnexpectedExit)
+}
+
+// StartWithin is Start with the fork wrapped by run, which may change what the child inherits from the calling thread.
+func StartWithin(run func(start func() error) error, command *exec.Cmd, logPath string, onUnexpectedExit func(*os.ProcessState)) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -35,7 +40,7 @@ func Start(command *exec.Cmd, logPath string, onUnexpectedExit func(*os.ProcessS
 		// Linux sends the parent-death signal when the starting thread exits, so that thread must outlive the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := run(command.Start)
 		startErrors <- err
 		if err != nil {
 			return

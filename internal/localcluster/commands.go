@@ -89,7 +89,8 @@ func (c *Cluster) addNode(name, role string, flags ...string) *node {
 	return added
 }
 
-func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
+// BuildSpecFlags returns the flags with which a peer declares spec.
+func BuildSpecFlags(spec *wire.PeerSpec) []string {
 	timeZone := ""
 	if spec.TimeZoneMinutes != nil {
 		sign, minutes := '+', spec.GetTimeZoneMinutes()
@@ -98,14 +99,17 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 		}
 		timeZone = fmt.Sprintf("%c%02d:%02d", sign, minutes/60, minutes%60)
 	}
-	flags := []string{
-		"--invitation-file=" + c.getInvitationPath(spec.Name),
+	return []string{
 		"--name=" + spec.Name,
 		"--time-zone=" + timeZone,
 		"--isp=" + spec.Network,
 		fmt.Sprintf("--quota=%dB", spec.QuotaBytes),
 		fmt.Sprintf("--uplink=%dB/s", spec.UplinkBytesPerSecond),
 	}
+}
+
+func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
+	flags := append([]string{"--invitation-file=" + c.getInvitationPath(spec.Name)}, BuildSpecFlags(spec)...)
 	if c.options.IgnoresDiskSize {
 		flags = append(flags, "--ignore-disk-size")
 	}

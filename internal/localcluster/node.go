@@ -3,17 +3,13 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/childprocess"
 )
-
-const logTailBytes = 1024
 
 var errNodeExited = errors.New("a node exited during start-up")
 
@@ -95,7 +91,7 @@ func (c *Cluster) StartNode(name string) error {
 	}
 	node.process, err = childprocess.Start(node.buildCommand(), node.LogFile, func(state *os.ProcessState) {
 		c.options.Logger.Warn("node exited", "node", name, "state", state.String(), "log", node.LogFile)
-		c.failStartup(fmt.Errorf("%w: %s: %v; %s ends with:\n%s", errNodeExited, name, state, node.LogFile, readLogTail(node.LogFile)))
+		c.failStartup(fmt.Errorf("%w: %s: %v; %s ends with:\n%s", errNodeExited, name, state, node.LogFile, childprocess.ReadLogTail(node.LogFile)))
 	})
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
@@ -146,23 +142,4 @@ func (c *Cluster) WipeNode(name string) error {
 		}
 	}
 	return os.RemoveAll(node.DataDirectory)
-}
-
-// readLogTail returns the last complete lines of a log file, or the reason why it cannot.
-func readLogTail(path string) string {
-	file, err := os.Open(path)
-	if err != nil {
-		return err.Error()
-	}
-	defer file.Close()
-	offset, _ := file.Seek(-logTailBytes, io.SeekEnd) // A shorter file is read from its start.
-	data, err := io.ReadAll(io.LimitReader(file, logTailBytes))
-	if err != nil {
-		return err.Error()
-	}
-	tail := strings.TrimSpace(string(data))
-	if _, completeLines, ok := strings.Cut(tail, "\n"); ok && offset > 0 {
-		return completeLines
-	}
-	return tail
 }

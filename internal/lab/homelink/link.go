@@ -53,15 +53,26 @@ type Traffic struct {
 	DeliveredBytes int64
 	// LostCount counts random losses, and OverflowCount the bursts that found the queue full.
 	LostCount, OverflowCount int64
-	// timeByDelay is the time for which the queueing delay, rounded up to milliseconds, had each value.
-	timeByDelay [2 * ModemQueue / time.Millisecond]time.Duration
+	// TimeByDelay is the time for which the queueing delay, rounded up to milliseconds, had each value.
+	TimeByDelay [2 * ModemQueue / time.Millisecond]time.Duration
+}
+
+// Add pools the traffic of another link or interval.
+func (t *Traffic) Add(other *Traffic) {
+	t.Duration += other.Duration
+	t.DeliveredBytes += other.DeliveredBytes
+	t.LostCount += other.LostCount
+	t.OverflowCount += other.OverflowCount
+	for milliseconds, duration := range &other.TimeByDelay {
+		t.TimeByDelay[milliseconds] += duration
+	}
 }
 
 // GetDelayQuantile returns the queueing delay that was not exceeded for the given share of the time.
 // A household's packet that is sent at a random time sees this distribution.
 func (t *Traffic) GetDelayQuantile(share float64) time.Duration {
 	remaining := time.Duration(share * float64(t.Duration))
-	for milliseconds, duration := range &t.timeByDelay {
+	for milliseconds, duration := range &t.TimeByDelay {
 		if remaining -= duration; remaining <= 0 {
 			return time.Duration(milliseconds) * time.Millisecond
 		}
@@ -105,9 +116,9 @@ func (q *queue) recordDelays(now time.Duration) {
 		step, bucket := now-q.recordedUntil, 0
 		if backlog := q.emptyAt - q.recordedUntil; backlog > 0 {
 			step = min(step, (backlog-1)%time.Millisecond+1)
-			bucket = min(int((backlog-1)/time.Millisecond)+1, len(q.traffic.timeByDelay)-1)
+			bucket = min(int((backlog-1)/time.Millisecond)+1, len(q.traffic.TimeByDelay)-1)
 		}
-		q.traffic.timeByDelay[bucket] += step
+		q.traffic.TimeByDelay[bucket] += step
 		q.traffic.Duration += step
 		q.recordedUntil += step
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/mainjob"
 )
 
+// generatorGCPercent is high because the generator's own collections would add to the latencies that it measures.
+const generatorGCPercent = 400
+
 func newBenchmarkCommand() *cobra.Command {
 	return configureMainJob(&cobra.Command{
 		Use:   "benchmark",
@@ -28,8 +31,7 @@ Exits with status 1 after any violation.`,
 // journal/main-job.md. GOMAXPROCS overrides the limit.
 func configureRuntime() error {
 	const minProcessorCount, processorDivisor = 4, 4
-	// The generator's own collections would add to the latencies that it measures.
-	debug.SetGCPercent(400)
+	debug.SetGCPercent(generatorGCPercent)
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}

@@ -31,6 +31,7 @@ func NewRootCommand() *cobra.Command {
 		newLoadCommand(),
 		newMergeCommand(),
 		newOutagesCommand(),
+		newReferenceCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
 		newThroughputCommand(),

@@ -1,18 +1,16 @@
 package load
 
 import (
-	"bytes"
 	"crypto/aes"
-	"crypto/cipher"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
-	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/content"
 )
 
 const (
@@ -22,15 +20,6 @@ const (
 	sizeSigma = 1.5
 	// maxSizeRatio caps a file's size, as a multiple of the mean.
 	maxSizeRatio = 128
-	bufferSize   = 64 << 10
-)
-
-var (
-	errWrongBytes  = errors.New("body differs from the uploaded content")
-	errWrongLength = errors.New("body length differs from the uploaded size")
-
-	zeroBuffer [bufferSize]byte
-	bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 )
 
 // file identifies generated content.
@@ -43,7 +32,7 @@ type file struct {
 // contentSource derives each file's size and bytes from its index.
 type contentSource struct {
 	key       [16]byte
-	block     cipher.Block
+	generator *content.Generator
 	seed      uint64
 	meanSize  int64
 	fixedSize bool
@@ -54,15 +43,11 @@ func newContentSource(options *Options) (*contentSource, error) {
 	if _, err := cryptorand.Read(key[:]); err != nil {
 		return nil, fmt.Errorf("generate content key: %w", err)
 	}
-	return openContentSource(options, key)
+	return openContentSource(options, key), nil
 }
 
-func openContentSource(options *Options, key [16]byte) (*contentSource, error) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, fmt.Errorf("create content cipher: %w", err)
-	}
-	return &contentSource{key: key, block: block, seed: options.getSliceSeed(), meanSize: options.MeanFileSize, fixedSize: options.FixedSize}, nil
+func openContentSource(options *Options, key [16]byte) *contentSource {
+	return &contentSource{key: key, generator: content.NewGenerator(key), seed: options.getSliceSeed(), meanSize: options.MeanFileSize, fixedSize: options.FixedSize}
 }
 
 func (s *contentSource) computeSize(index uint64) int64 {
@@ -76,12 +61,6 @@ func (s *contentSource) computeSize(index uint64) int64 {
 	return max(minFileSize, int64(float64(s.meanSize)*min(ratio, maxSizeRatio)))
 }
 
-func (s *contentSource) newKeyStream(index uint64) cipher.Stream {
-	var counter [aes.BlockSize]byte
-	binary.BigEndian.PutUint64(counter[:], index)
-	return cipher.NewCTR(s.block, counter[:])
-}
-
 func (s *contentSource) createFile(index uint64) file {
 	created := file{index: index, size: s.computeSize(index)}
 	digest := sha256.New()
@@ -91,39 +70,14 @@ func (s *contentSource) createFile(index uint64) file {
 }
 
 func (s *contentSource) writeContent(writer io.Writer, f file) error {
-	buffer := bufferPool.Get().(*[bufferSize]byte)
-	defer bufferPool.Put(buffer)
-	stream := s.newKeyStream(f.index)
-	for remaining := f.size; remaining > 0; remaining -= bufferSize {
-		length := min(remaining, bufferSize)
-		stream.XORKeyStream(buffer[:length], zeroBuffer[:length])
-		if _, err := writer.Write(buffer[:length]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return content.Copy(writer, s.generator.OpenRange(f.index, 0, f.size))
 }
 
-// verifyContent consumes body. It returns errWrongBytes, errWrongLength or the reader's error.
+// verifyContent consumes body. It returns content.ErrWrongBytes, content.ErrWrongLength or the reader's error.
 func (s *contentSource) verifyContent(body io.Reader, f file) error {
-	buffer := bufferPool.Get().(*[bufferSize]byte)
-	defer bufferPool.Put(buffer)
-	stream := s.newKeyStream(f.index)
-	for remaining := f.size; ; {
-		length, err := body.Read(buffer[:])
-		if remaining -= int64(length); remaining < 0 {
-			return errWrongLength
-		}
-		stream.XORKeyStream(buffer[:length], buffer[:length])
-		switch {
-		case !bytes.Equal(buffer[:length], zeroBuffer[:length]):
-			return errWrongBytes
-		case errors.Is(err, io.EOF) && remaining > 0:
-			return errWrongLength
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		}
+	expected := s.generator.OpenRange(f.index, 0, f.size)
+	if err := content.Copy(expected, body); err != nil {
+		return err
 	}
+	return expected.CheckEnd()
 }

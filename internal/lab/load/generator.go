@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
 
 const (
@@ -170,7 +171,7 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 	defer workers.close()
 	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), streamReads))
 	popularityRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-	for scheduled := range listArrivals(random, g.options.ReadRate, results.start, g.options.Duration) {
+	for scheduled := range stats.ListArrivals(random, g.options.ReadRate, results.start, g.options.Duration) {
 		selected, isLocal := g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent, g.options.Slice)
 		if !isLocal {
 			continue
@@ -197,7 +198,7 @@ func (g *Generator) generateUploads(ctx context.Context, results *recorder) {
 	})
 	defer workers.close()
 	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), streamUploads))
-	for scheduled := range listArrivals(random, g.options.UploadRate/float64(g.options.Slice.GetCount()), results.start, g.options.Duration) {
+	for scheduled := range stats.ListArrivals(random, g.options.UploadRate/float64(g.options.Slice.GetCount()), results.start, g.options.Duration) {
 		if !sleepUntil(ctx, scheduled) {
 			return
 		}

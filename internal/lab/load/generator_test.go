@@ -14,6 +14,8 @@ import (
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 )
 
 func TestRunReportsCorrectGateway(t *testing.T) {
@@ -97,7 +99,7 @@ func TestUnavailableIsMissUntilAudit(t *testing.T) {
 func TestSlowGatewayDoesNotSlowArrivals(t *testing.T) {
 	_, baseline := runLoad(t, newTestOptions((&mockGateway{}).startServer(t)))
 	gateway := &mockGateway{serveRead: func(writer http.ResponseWriter, content []byte) {
-		time.Sleep(computeReadDeadline(int64(len(content))))
+		time.Sleep(archive.ComputeReadDeadline(int64(len(content))))
 		serveContent(writer, content)
 	}}
 	options := newTestOptions(gateway.startServer(t))

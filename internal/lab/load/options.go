@@ -13,6 +13,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 )
 
@@ -125,14 +126,9 @@ func (o *Options) Validate() error {
 	return nil
 }
 
-// computeReadDeadline returns the time within which a read of size bytes must finish: 1 s plus 2 s per MB.
-func computeReadDeadline(size int64) time.Duration {
-	return time.Second + time.Duration(size)*2*time.Microsecond
-}
-
 // computeDeadline returns the read deadline of the file that one of size bytes represents.
 func (o *Options) computeDeadline(size int64) time.Duration {
-	return computeReadDeadline(int64(float64(size) / cmp.Or(o.SizeScale, 1)))
+	return archive.ComputeReadDeadline(int64(float64(size) / cmp.Or(o.SizeScale, 1)))
 }
 
 // getSliceSeed returns Seed for the first slice, and a seed of its own for each other one.

@@ -56,9 +56,7 @@ func (g *Generator) LoadPopulation(path string) error {
 	if slice := g.options.Slice.String(); saved.Slice != slice {
 		return fmt.Errorf("population file %s has slice %s; expected %s", path, saved.Slice, slice)
 	}
-	if g.content, err = openContentSource(&g.options, saved.Key); err != nil {
-		return err
-	}
+	g.content = openContentSource(&g.options, saved.Key)
 	g.nextFileIndex.Store(saved.NextFileIndex)
 	g.ranking.files = make([]file, len(saved.Files))
 	for rank, f := range saved.Files {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/content"
 	"github.com/selwyn-commons/holdfast/internal/lab/httpconn"
 )
 
@@ -109,13 +110,13 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 			violation = violationTruncatedBody
 		}
 		status = 0
-		return violation != "" || errors.Is(err, errWrongBytes) || errors.Is(err, errWrongLength)
+		return violation != "" || errors.Is(err, content.ErrWrongBytes) || errors.Is(err, content.ErrWrongLength)
 	})
 	result.retried = retried
 	switch {
-	case errors.Is(err, errWrongBytes):
+	case errors.Is(err, content.ErrWrongBytes):
 		violation = violationWrongBytes
-	case errors.Is(err, errWrongLength):
+	case errors.Is(err, content.ErrWrongLength):
 		violation = violationWrongLength
 	case status == http.StatusNotFound:
 		violation = violationNotFound

@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"iter"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,20 +10,6 @@ import (
 
 // maxSleep bounds the time that a scheduler takes to notice cancellation.
 const maxSleep = 100 * time.Millisecond
-
-// listArrivals yields the times of a Poisson process. A caller that runs late catches up and skips none.
-func listArrivals(random *rand.Rand, rate float64, start time.Time, duration time.Duration) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		if rate == 0 {
-			return
-		}
-		for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
-			if !yield(start.Add(time.Duration(seconds * float64(time.Second)))) {
-				return
-			}
-		}
-	}
-}
 
 // sleepUntil returns false when ctx has ended. Unlike syncutil.Sleep, it allocates no timer for each request.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {

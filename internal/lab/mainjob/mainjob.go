@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	// faultHealthInterval is the time between gateway health checks in a run with faults.
 	faultHealthInterval = time.Second
-	// extraTraceDays extends a generated trace beyond the window, so that permanent departures can be told from absences.
-	extraTraceDays = 7
 )
 
 // Run runs the benchmark. Violations are in the report and are not an error.
@@ -77,14 +74,7 @@ func loadTrace(options *Options) (*trace.Trace, error) {
 	if options.TraceDirectory != "" {
 		return trace.Load(options.TraceDirectory, options.Replay.Seed)
 	}
-	days := int(math.Ceil(options.Replay.WarmupDays+options.Replay.Hours/24)) + extraTraceDays
-	// Some members have no session before the window's end or after its start. The surplus avoids resampling.
-	peerCount := options.Replay.PeerCount + options.Replay.PeerCount/4
-	generateOptions := trace.GenerateOptions{PeerCount: peerCount, Days: days, Seed: options.Replay.Seed}
-	if err := generateOptions.Validate(); err != nil {
-		return nil, err
-	}
-	return trace.Generate(generateOptions), nil
+	return replay.GenerateTrace(&options.Replay)
 }
 
 func runPhases(ctx context.Context, running *replay.Replay, options Options) (*Report, error) {

@@ -21,8 +21,8 @@ const (
 	rejoinGrace  = 5 * time.Second
 )
 
-// nodeController is the part of localcluster.Cluster that churn needs.
-type nodeController interface {
+// NodeController is the part of localcluster.Cluster that churn needs.
+type NodeController interface {
 	StartNode(name string) error
 	KillNode(name string) error
 	PauseNode(name string) error
@@ -43,7 +43,7 @@ type peerState struct {
 type churnDriver struct {
 	plan    *plan
 	options *Options
-	nodes   nodeController
+	nodes   NodeController
 
 	mutex sync.Mutex
 	// Trace time is traceBase + (now - realBase) * scale.

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,7 +27,8 @@ type plan struct {
 }
 
 type peerPlan struct {
-	spec *wire.PeerSpec
+	spec     *wire.PeerSpec
+	sessions []trace.Session
 	// history has the sessions that started by the window's start. The last may extend beyond it.
 	history       []trace.Session
 	onlineAtStart bool
@@ -104,7 +106,7 @@ func (p *plan) filterPeers(slice partition.Slice) {
 // After that limit, the trace ends too soon to tell, and the peer is assumed to return.
 func (p *plan) planPeer(sessions []trace.Session, permanentDepartureLimit time.Duration, random *rand.Rand) peerPlan {
 	lastEnd := sessions[len(sessions)-1].End
-	peer := peerPlan{returnsAfterEnd: lastEnd >= p.end || lastEnd > permanentDepartureLimit}
+	peer := peerPlan{sessions: sessions, returnsAfterEnd: lastEnd >= p.end || lastEnd > permanentDepartureLimit}
 	for _, session := range sessions {
 		if session.Start >= p.end {
 			peer.wipedAfterEnd = session.Wiped
@@ -139,4 +141,18 @@ func buildPeerSpec(index int, peer trace.Peer, uplinkScale float64) *wire.PeerSp
 		spec.TimeZoneMinutes = proto.Int32(int32(peer.TimeZoneMinutes))
 	}
 	return spec
+}
+
+// GenerateTrace returns a synthetic trace with enough peers and days for options.
+func GenerateTrace(options *Options) (*trace.Trace, error) {
+	// extraTraceDays extends a generated trace beyond the window, so that permanent departures can be told from absences.
+	const extraTraceDays = 7
+	days := int(math.Ceil(options.WarmupDays+options.Hours/24)) + extraTraceDays
+	// Some members have no session before the window's end or after its start. The surplus avoids resampling.
+	peerCount := options.PeerCount + options.PeerCount/4
+	generateOptions := trace.GenerateOptions{PeerCount: peerCount, Days: days, Seed: options.Seed}
+	if err := generateOptions.Validate(); err != nil {
+		return nil, err
+	}
+	return trace.Generate(generateOptions), nil
 }

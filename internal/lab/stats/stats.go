@@ -2,8 +2,10 @@
 package stats
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
+	"time"
 )
 
 // DivideOrZero returns numerator over denominator, or 0 if denominator is 0.
@@ -31,6 +33,20 @@ func SampleZipf(random *rand.Rand, count int, exponent float64) int {
 		rank := min(max(math.Round(invert(area)), 1), float64(count))
 		if area >= integrate(rank+0.5)-math.Pow(rank, -exponent) {
 			return int(rank) - 1
+		}
+	}
+}
+
+// ListArrivals yields the times of a Poisson process. A caller that runs late catches up and skips none.
+func ListArrivals(random *rand.Rand, rate float64, start time.Time, duration time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		if rate == 0 {
+			return
+		}
+		for seconds := random.ExpFloat64() / rate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / rate {
+			if !yield(start.Add(time.Duration(seconds * float64(time.Second)))) {
+				return
+			}
 		}
 	}
 }

@@ -1,0 +1,88 @@
+package labcli
+
+import (
+	"cmp"
+	"errors"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
+	"github.com/selwyn-commons/holdfast/internal/lab/reference"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func newReferenceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reference",
+		Short: "Run the reference workload: full-size files over emulated home links",
+		Long: `Starts a cluster whose peers are behind emulated home links, preloads photos and videos, and measures each phase.
+The copies take 12 MB of disk for each file. Needs Linux, and root on several hosts.
+
+A phase is evening (churn from 22:00), steady (no churn) or scan (uniform reads), followed by settings that override the
+flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
+		Example: `  holdfast-lab reference --members 60 --files 500 --gateways 3 --duration 30s --phase evening --phase steady,fault=kill`,
+		Args:    cobra.NoArgs,
+	}
+	options, defaults, flags := reference.NewDefaultOptions(), reference.NewDefaultPhase(), command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&options.MemberCount, "members", options.MemberCount, "number of peers, online or not, which sets the request rates")
+	flags.IntVar(&options.FileCount, "files", options.FileCount, "number of preloaded files")
+	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
+	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
+	flags.StringVar(&options.Uplinks, "uplinks", options.Uplinks, "population of uplinks: tiered or slow")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the trace, links, files and requests")
+	flags.StringVar(&options.Executable, "executable", "", "the holdfast program (default: beside this program, or on PATH)")
+	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra argument of every peer; may be repeated")
+	flags.StringVar(&options.Directory, "directory", "", "existing directory for the temporary data (default: the system's)")
+	flags.StringVar(&options.LogDirectory, "log-directory", "", "directory that keeps the nodes' logs")
+	reportPath := flags.String("report-file", "", "file that also receives the JSON report")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "hosts of the coordinators, the gateways, the load and the peers, in that order (default: only this one)")
+	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's index in --hosts; host 0 prints the report")
+	flags.IntVar(&options.LoadHostCount, "load-hosts", options.LoadHostCount, "number of hosts that send requests")
+	phaseTexts := flags.StringArray("phase", []string{"evening"}, "KIND[,FLAG=VALUE]...; may be repeated")
+	defaults.AddFlags(flags)
+	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		for _, text := range *phaseTexts {
+			phase, err := reference.ParsePhase(text, defaults)
+			if err != nil {
+				return cliutil.WithExitCode(cliutil.ExitUsage, err)
+			}
+			options.Phases = append(options.Phases, phase)
+		}
+		options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
+		if err := cmp.Or(settingsFlags.Apply(options.Settings), options.Validate()); err != nil {
+			return cliutil.WithExitCode(cliutil.ExitUsage, err)
+		}
+		return runReference(command, options, *reportPath)
+	}
+	return command
+}
+
+func runReference(command *cobra.Command, options reference.Options, reportPath string) (err error) {
+	if options.Executable == "" {
+		if options.Executable, err = localcluster.FindExecutable(); err != nil {
+			return err
+		}
+	}
+	debug.SetGCPercent(generatorGCPercent)
+	if options.IsSingleHost() {
+		if err := cmp.Or(homelink.Isolate(), configureRuntime()); err != nil {
+			return err
+		}
+	}
+	options.Logger = newProgressLogger(command)
+	report, err := reference.Run(command.Context(), options)
+	if report == nil {
+		return err
+	}
+	if reportPath != "" {
+		err = errors.Join(err, fsutil.WriteJSONAtomic(reportPath, report))
+	}
+	return errors.Join(err, printReport(command, report), report.Err())
+}

@@ -1,0 +1,110 @@
+package reference
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
+	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/s3api"
+)
+
+const bucketName = "archive"
+
+// holdfastStore implements workload.Store. Every file is an object whose key is its index.
+type holdfastStore struct {
+	options                     *Options
+	token, accessKey, secretKey string
+
+	mutex sync.Mutex
+	// idleClients gives each concurrent download its own client, as separate users have.
+	idleClients []*client.Client
+}
+
+func getObjectName(file workload.File) client.Name {
+	return client.Name{Bucket: bucketName, Key: strconv.Itoa(file.Index)}
+}
+
+func getObjectPath(file workload.File) string {
+	return "/v1/buckets/" + bucketName + "/objects/" + getObjectName(file).Key
+}
+
+func (s *holdfastStore) newRequest(ctx context.Context, gatewayIndex int, method, path string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+s.options.getGatewayAddress(gatewayIndex, httpPort)+path, nil)
+	if err == nil {
+		request.Header.Set("Authorization", "Bearer "+s.token)
+	}
+	return request, err
+}
+
+func (s *holdfastStore) NewHealthRequest(ctx context.Context, gatewayIndex int) (*http.Request, error) {
+	return s.newRequest(ctx, gatewayIndex, http.MethodGet, "/healthz")
+}
+
+func (s *holdfastStore) NewReadRequest(ctx context.Context, gatewayIndex int, read workload.Request) (*http.Request, error) {
+	path := "/v1/files/" + read.File.SHA256
+	switch read.Addressing {
+	case workload.ByLink:
+		endpoint := &url.URL{Scheme: "http", Host: s.options.getGatewayAddress(gatewayIndex, s3Port)}
+		name, credential := names.Name{Bucket: bucketName, Key: getObjectName(read.File).Key}, &auth.Credential{AccessKey: s.accessKey, SecretKey: s.secretKey}
+		return http.NewRequestWithContext(ctx, http.MethodGet, s3api.PresignRead(endpoint, name, credential, time.Now(), time.Hour), nil)
+	case workload.ByName:
+		path = getObjectPath(read.File)
+	}
+	if read.IsPlayer {
+		path += "?player=true"
+	}
+	return s.newRequest(ctx, gatewayIndex, http.MethodGet, path)
+}
+
+func (s *holdfastStore) NewUploadRequest(ctx context.Context, gatewayIndex int, file workload.File) (*http.Request, error) {
+	return s.newRequest(ctx, gatewayIndex, http.MethodPut, getObjectPath(file))
+}
+
+func (s *holdfastStore) IsAcknowledgementCorrect(body []byte, file workload.File) bool {
+	var acknowledged client.File
+	return json.Unmarshal(body, &acknowledged) == nil && acknowledged == client.File{SHA256: file.SHA256, Size: file.Size}
+}
+
+func (s *holdfastStore) acquireClient(httpClient *http.Client) (*client.Client, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.idleClients) - 1; last >= 0 {
+		idle := s.idleClients[last]
+		s.idleClients = s.idleClients[:last]
+		return idle, nil
+	}
+	options := client.Options{Token: s.token, HTTPClient: httpClient}
+	for index := range s.options.GatewayCount {
+		options.Gateways = append(options.Gateways, "http://"+s.options.getGatewayAddress(index, httpPort))
+	}
+	return client.New(options)
+}
+
+func (s *holdfastStore) DownloadWithLibrary(ctx context.Context, httpClient *http.Client, read workload.Request, destination io.Writer) error {
+	library, err := s.acquireClient(httpClient)
+	if err != nil {
+		return err
+	}
+	if read.Addressing == workload.ByName {
+		_, err = library.GetObject(ctx, getObjectName(read.File), destination)
+	} else {
+		err = library.Download(ctx, client.File{SHA256: read.File.SHA256, Size: read.File.Size}, nil, destination)
+	}
+	s.mutex.Lock()
+	s.idleClients = append(s.idleClients, library)
+	s.mutex.Unlock()
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return &workload.StatusError{Code: refusal.StatusCode, Body: refusal.Message}
+	}
+	return err
+}

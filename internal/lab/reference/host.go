@@ -1,0 +1,314 @@
+package reference
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
+	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
+	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
+
+const (
+	stepTimeout, pollInterval      = 2 * time.Minute, 200 * time.Millisecond
+	queryTimeout, queryConcurrency = 10 * time.Second, 32
+	preloadConcurrencyPerGateway   = 32
+)
+
+// host is this machine's part of a run.
+type host struct {
+	options    *Options
+	directory  string
+	population *population
+	files      []workload.File
+	group      *hostgroup.Group
+	system     system
+	// fail ends the run on every host.
+	fail func(error)
+
+	nodes, gateways []*node
+	peers           peerSet
+	// network, firewall and client are nil on a host that has no peer, no gateway and no load, respectively.
+	network  *homelink.Network
+	firewall *firewall
+	client   *workload.Client
+	// The system's clock was set to clockTime at clockSetAt.
+	clockTime  time.Duration
+	clockSetAt time.Time
+	clockScale float64
+}
+
+// Run executes this host's part of a run, and returns the report on the first host. Violations are in the report and are
+// not an error. A single host must have called homelink.Isolate, and several hosts need root.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	h := &host{options: &options, fail: cancel, peers: peerSet{}, files: workload.GenerateFiles(options.FileCount, options.Seed)}
+	fingerprint, err := json.Marshal(options)
+	if err != nil {
+		return nil, err
+	}
+	h.group, err = hostgroup.Join(ctx, hostgroup.Options{
+		Address: options.getAddress(0, hostGroupPort), Index: options.HostIndex, Count: options.countHosts(), Fingerprint: string(fingerprint), OnFailure: cancel,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer h.releaseResources()
+	if report, err = h.runSteps(ctx); err != nil {
+		if cause := context.Cause(ctx); !errors.Is(err, cause) {
+			err = errors.Join(cause, err)
+		}
+	}
+	h.group.Leave(err)
+	return report, err
+}
+
+func (h *host) isFirst() bool { return h.options.HostIndex == 0 }
+
+// runSteps returns the completed phases also after an error.
+func (h *host) runSteps(ctx context.Context) (*Report, error) {
+	if err := h.startSystem(ctx); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	if err := h.preloadFiles(ctx); err != nil {
+		return nil, err
+	}
+	var report *Report
+	if h.isFirst() {
+		report = &Report{Version: reportVersion, Options: h.options, StoredBytes: h.sumFileSizes(), PreloadSeconds: time.Since(start).Seconds()}
+	}
+	for index := range h.options.Phases {
+		phaseReport, err := h.runPhase(ctx, &h.options.Phases[index], h.options.buildPlan(index))
+		if err != nil {
+			return report, err
+		}
+		if h.isFirst() {
+			report.Phases = append(report.Phases, phaseReport)
+		}
+	}
+	return report, nil
+}
+
+func (h *host) releaseResources() {
+	var err error
+	for _, n := range h.nodes {
+		err = errors.Join(err, n.killProcess())
+	}
+	if h.system != nil {
+		h.system.close()
+	}
+	if h.network != nil {
+		h.network.Close()
+	}
+	if h.firewall != nil {
+		err = errors.Join(err, h.firewall.close())
+	}
+	if err = errors.Join(err, os.RemoveAll(h.directory)); err != nil {
+		h.options.Logger.Warn("cannot clean up", "error", err)
+	}
+}
+
+// runOnFirst waits for all hosts, calls step on the first, and waits again.
+func (h *host) runOnFirst(ctx context.Context, step func(context.Context) error) error {
+	err := h.group.WaitForAll(ctx)
+	if err == nil && h.isFirst() {
+		err = step(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return h.group.WaitForAll(ctx)
+}
+
+func (h *host) startSystem(ctx context.Context) (err error) {
+	if h.directory, err = os.MkdirTemp(h.options.Directory, "holdfast-reference-"); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(cmp.Or(h.options.LogDirectory, h.directory), 0o700); err != nil {
+		return err
+	}
+	if h.population, err = generatePopulation(h.options); err != nil {
+		return err
+	}
+	if h.system, err = newHoldfastSystem(ctx, h); err != nil {
+		return err
+	}
+	if err := h.createHomes(); err != nil {
+		return err
+	}
+	if h.gateways = h.addNodes(roleGateway, h.options.GatewayCount); len(h.gateways) > 0 {
+		if h.firewall, err = openFirewall(); err != nil {
+			return fmt.Errorf("add nftables rules: %w", err)
+		}
+	}
+	for _, n := range h.addNodes(roleCoordinator, h.options.CoordinatorCount) {
+		n.command = h.system.buildCoordinatorCommand(n.index, n.dataDirectory)
+		if err := n.startProcess(); err != nil {
+			return err
+		}
+	}
+	return h.system.initialize(ctx, h.group)
+}
+
+func (h *host) createHomes() (err error) {
+	peers := h.addNodes(rolePeer, h.options.MemberCount)
+	if len(peers) == 0 {
+		return nil
+	}
+	if h.network, err = homelink.NewNetwork(h.options.Seed<<16 + uint64(h.options.HostIndex)); err != nil {
+		return err
+	}
+	for _, n := range peers {
+		// The peer lowers GOMAXPROCS itself, but only after the runtime has allocated state for every core.
+		n.command, n.environment = append(h.system.buildPeerCommand(n.index, n.dataDirectory), h.options.PeerFlags...), []string{"GOMAXPROCS=1"}
+		h.peers[h.population.members[n.index].Spec.Name] = n
+		if n.home, err = h.network.AddHome(n.link); err != nil {
+			return err
+		}
+	}
+	if h.options.IsSingleHost() {
+		return nil
+	}
+	return h.network.EnableNAT()
+}
+
+func (h *host) sumFileSizes() (total int64) {
+	for _, file := range h.files {
+		total += file.Size
+	}
+	return total
+}
+
+// resetNodes starts new gateways with empty disks, sets the links, and waits until exactly the given members are online.
+func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool, adjustLink func(homelink.Link) homelink.Link) error {
+	for _, n := range h.gateways {
+		if err := errors.Join(n.killProcess(), os.RemoveAll(n.dataDirectory)); err != nil {
+			return err
+		}
+		cacheBytes := int64(phase.CacheShare * float64(h.sumFileSizes()) / float64(h.options.GatewayCount))
+		command := h.system.buildGatewayCommand(n.index, n.dataDirectory, phase, cacheBytes)
+		n.command, n.environment = append(command, phase.GatewayFlags...), phase.GatewayEnvironment
+		if err := n.startProcess(); err != nil {
+			return err
+		}
+	}
+	for _, n := range h.gateways {
+		if err := h.waitForStatus(ctx, n.index, "the gateway has started", func(client.Status) bool { return true }); err != nil {
+			return err
+		}
+	}
+	if err := h.group.WaitForAll(ctx); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, n := range h.peers {
+		n.link = adjustLink(h.population.members[n.index].link)
+		setState := n.killProcess
+		if online[n.index] {
+			setState = n.startProcess
+		}
+		group.Go(func() error { return errors.Join(n.home.SetLink(n.link), setState()) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return h.runOnFirst(ctx, func(ctx context.Context) error {
+		return h.waitForStatus(ctx, 0, fmt.Sprint(len(online), " peers are online"), func(status client.Status) bool { return status.PeersOnline == int64(len(online)) })
+	})
+}
+
+// preloadFiles uploads the files over unlimited downlinks, and gives their hashes to the load hosts and the first host.
+// Uplinks keep their limits, so that no peer measures a rate that it does not have.
+func (h *host) preloadFiles(ctx context.Context) error {
+	err := h.resetNodes(ctx, new(NewDefaultPhase()), h.population.findOnline(preloadTime), func(link homelink.Link) homelink.Link {
+		link.DownlinkBytesPerSecond, link.LossRate = 0, 0
+		return link
+	})
+	if err != nil {
+		return err
+	}
+	if err := h.runOnFirst(ctx, func(ctx context.Context) error {
+		return waitUntil(ctx, "uploads are accepted", h.system.prepareUploads)
+	}); err != nil {
+		return err
+	}
+	h.options.Logger.Info("preloading", "files", len(h.files), "bytes", h.sumFileSizes())
+	var uploaded []workload.File
+	if slice, hasLoad := h.options.getSlice(h.options.HostIndex, roleLoad); hasLoad {
+		h.client = workload.NewClient(h.system, h.options.GatewayCount, slice, h.options.Seed)
+		if uploaded, err = h.client.PreloadFiles(ctx, h.files, max(1, preloadConcurrencyPerGateway*h.options.GatewayCount/slice.GetCount())); err != nil {
+			return err
+		}
+	}
+	parts, err := hostgroup.Gather(ctx, h.group, uploaded)
+	if err != nil {
+		return err
+	}
+	all := slices.Concat(parts...)
+	uploaded, err = hostgroup.Scatter(ctx, h.group, func(hostIndex int) []workload.File {
+		if _, hasLoad := h.options.getSlice(hostIndex, roleLoad); hasLoad || hostIndex == 0 {
+			return all
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, file := range uploaded {
+		h.files[file.Index] = file
+	}
+	h.options.Logger.Info("waiting for the remaining copies")
+	return h.runOnFirst(ctx, h.waitForCopies)
+}
+
+// waitForCopies returns when every file has its target of copies, or no copy has been written or in transfer for a while.
+func (h *host) waitForCopies(ctx context.Context) error {
+	const idleTimeout = 15 * time.Second
+	writtenBytes, changedAt := int64(0), time.Now()
+	return h.waitForStatus(ctx, 0, "the copies are written", func(status client.Status) bool {
+		if status.WrittenBytesTotal != writtenBytes || status.ActiveTransfers > 0 {
+			writtenBytes, changedAt = status.WrittenBytesTotal, time.Now()
+		}
+		return writtenBytes >= int64(h.options.Settings.Target)*status.StoredBytes || time.Since(changedAt) > idleTimeout
+	})
+}
+
+func (h *host) waitForStatus(ctx context.Context, gatewayIndex int, condition string, isMet func(client.Status) bool) error {
+	return waitUntil(ctx, condition, func(ctx context.Context) error {
+		status, err := h.system.fetchStatus(ctx, gatewayIndex)
+		if err == nil && !isMet(status) {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return err
+	})
+}
+
+// waitUntil calls check until it returns nil.
+func waitUntil(ctx context.Context, condition string, check func(context.Context) error) error {
+	for deadline := time.Now().Add(stepTimeout); ; {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || !syncutil.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("wait until %s: %w", condition, err)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package reference
+
+import "errors"
+
+type firewall struct{}
+
+func openFirewall() (*firewall, error)                  { return nil, errors.ErrUnsupported }
+func (*firewall) readInterGatewayBytes() (int64, error) { return 0, errors.ErrUnsupported }
+func (*firewall) limitOutput(int, bool, uint64) error   { return errors.ErrUnsupported }
+func (*firewall) removeLimits() error                   { return errors.ErrUnsupported }
+func (*firewall) close() error                          { return errors.ErrUnsupported }
+
+func readProcessorSeconds() (busy, total float64, err error) { return 0, 0, errors.ErrUnsupported }

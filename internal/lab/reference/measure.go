@@ -1,0 +1,197 @@
+package reference
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
+	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
+	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
+	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
+	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
+
+const sampleInterval = time.Second
+
+// measurement is what one host observed during a phase.
+type measurement struct {
+	Load  *workload.Result
+	Churn *replay.Report
+	// Statuses are the first host's samples.
+	Statuses []client.Status
+	// Usage covers the servers, and BusyShare all of the host's processors.
+	Usage             usage.Report
+	BusyShare         float64
+	InterGatewayBytes int64
+	Counters          map[string]float64
+	// UplinkBytes covers all homes. Homes and PooledUplinks cover those whose peer ran throughout.
+	UplinkBytes   int64
+	Homes         map[int]homeMeasurement
+	PooledUplinks homelink.Traffic
+}
+
+type homeMeasurement struct {
+	DelayP95    time.Duration
+	Utilization float64
+}
+
+// runPhase returns the report on the first host.
+func (h *host) runPhase(ctx context.Context, phase *Phase, plan *workload.Plan) (report *PhaseReport, err error) {
+	h.options.Logger.Info("restarting gateways", "phase", phase.Name)
+	err = h.resetNodes(ctx, phase, h.population.findOnlineAtStart(phase), func(link homelink.Link) homelink.Link {
+		if phase.HasAmpleLinks {
+			return link.RemoveLimits()
+		}
+		return link
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := h.runOnFirst(ctx, func(ctx context.Context) error { return h.advanceClock(ctx, phase) }); err != nil {
+		return nil, err
+	}
+	h.options.Logger.Info("sending load", "phase", phase.Name, "reads_per_s", int(plan.ReadRate))
+	local, err := h.measurePhase(ctx, phase, plan)
+	if err != nil {
+		return nil, err
+	}
+	measurements, err := hostgroup.Gather(ctx, h.group, local)
+	if err != nil {
+		return nil, err
+	}
+	err = h.runOnFirst(ctx, func(ctx context.Context) (err error) {
+		report, err = h.buildPhaseReport(ctx, phase, plan, measurements)
+		return err
+	})
+	return report, err
+}
+
+// advanceClock sets the system's clock, which cannot go back. A repeated evening is on its next day.
+func (h *host) advanceClock(ctx context.Context, phase *Phase) error {
+	current, next := h.clockTime+time.Duration(float64(time.Since(h.clockSetAt))*h.clockScale), phase.getTraceStart()
+	for phase.Kind == kindEvening && next < current {
+		next += day
+	}
+	h.clockTime, h.clockSetAt, h.clockScale = max(current, next), time.Now(), phase.getTimeScale()
+	return h.system.setClock(ctx, h.clockTime, h.clockScale)
+}
+
+func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload.Plan) (*measurement, error) {
+	m, now := &measurement{Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}}, time.Now()
+	origin := now.Add(plan.Warmup)
+	group, ctx := errgroup.WithContext(parent)
+	if h.client != nil {
+		group.Go(func() (err error) {
+			m.Load, err = h.client.RunPlan(ctx, plan, h.files, origin)
+			return err
+		})
+	}
+	if slice, hasPeers := h.options.getSlice(h.options.HostIndex, rolePeer); hasPeers && phase.Kind == kindEvening {
+		window := replay.Window{Start: phase.getTraceStart(), End: eveningTime + time.Duration(phase.HourCount)*time.Hour, RealStart: now, TimeScale: phase.getTimeScale()}
+		group.Go(func() error {
+			churn, err := h.population.schedule.ReplayWindow(ctx, window, slice, h.peers)
+			m.Churn = &churn
+			return err
+		})
+	}
+	for _, n := range h.gateways {
+		if phase.isFaulty(n.index, h.options.GatewayCount) {
+			group.Go(func() error {
+				return h.injectFault(ctx, n, phase.Fault, origin.Add(plan.EventStart), origin.Add(plan.EventEnd))
+			})
+		}
+	}
+	// Each meter measures from its call until its context ends, and sets its own fields of m.
+	window, cancel := context.WithDeadline(ctx, origin.Add(plan.Duration))
+	defer cancel()
+	syncutil.Sleep(ctx, time.Until(origin))
+	for _, meter := range []func(context.Context, *measurement) error{h.measureProcessors, h.measureHomes, h.measureGateways, h.sampleStatuses} {
+		group.Go(func() error { return meter(window, m) })
+	}
+	return m, cmp.Or(group.Wait(), parent.Err())
+}
+
+func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
+	busyBefore, totalBefore, errBefore := readProcessorSeconds()
+	m.Usage = usage.Measure(ctx, sampleInterval, func() (processes []usage.Process) {
+		for _, n := range h.nodes {
+			if process := n.getProcess(); process != nil && n.role != rolePeer {
+				processes = append(processes, usage.Process{Role: string(n.role), PID: process.GetPID()})
+			}
+		}
+		return processes
+	})
+	busy, total, err := readProcessorSeconds()
+	m.BusyShare = stats.DivideOrZero(busy-busyBefore, total-totalBefore)
+	return errors.Join(errBefore, err)
+}
+
+func (h *host) measureHomes(ctx context.Context, m *measurement) error {
+	processes := map[*node]*childprocess.Process{}
+	for _, n := range h.peers {
+		processes[n] = n.getProcess()
+		n.home.TakeStatistics()
+	}
+	<-ctx.Done()
+	for n, process := range processes {
+		uplink := &n.home.TakeStatistics().Uplink
+		m.UplinkBytes += uplink.DeliveredBytes
+		if process != nil && !process.HasExited() {
+			capacity := float64(n.link.UplinkBytesPerSecond) * uplink.Duration.Seconds()
+			m.Homes[n.index] = homeMeasurement{uplink.GetDelayQuantile(0.95), stats.DivideOrZero(float64(uplink.DeliveredBytes), capacity)}
+			m.PooledUplinks.Add(uplink)
+		}
+	}
+	return nil
+}
+
+// measureGateways omits the counters of a gateway that restarted or does not answer.
+func (h *host) measureGateways(ctx context.Context, m *measurement) error {
+	if h.firewall == nil {
+		return nil
+	}
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	defer group.Wait()
+	for _, n := range h.gateways {
+		group.Go(func() {
+			process := n.getProcess()
+			before, errBefore := h.system.fetchCounters(ctx, n.index)
+			<-ctx.Done()
+			after, err := h.system.fetchCounters(context.WithoutCancel(ctx), n.index)
+			if errBefore != nil || err != nil || n.getProcess() != process {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, value := range after {
+				if value != before[name] {
+					m.Counters[name] += value - before[name]
+				}
+			}
+		})
+	}
+	before, errBefore := h.firewall.readInterGatewayBytes()
+	<-ctx.Done()
+	after, err := h.firewall.readInterGatewayBytes()
+	m.InterGatewayBytes = after - before
+	return errors.Join(errBefore, err)
+}
+
+func (h *host) sampleStatuses(ctx context.Context, m *measurement) error {
+	for isRunning := h.isFirst(); isRunning; isRunning = syncutil.Sleep(ctx, sampleInterval) {
+		if status, err := h.system.fetchStatus(ctx, 0); err == nil {
+			m.Statuses = append(m.Statuses, status)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+// Package reference runs the archive's reference workload: full-size reads, players and uploads against a storage system
+// whose peers are behind emulated home links and follow a churn trace.
+//
+// Every host of a run executes Run with the same options. Each starts the processes of its own role, and the first one
+// directs the system and merges the measurements. docs/reference-workload.md describes the method.
+package reference
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
+	"github.com/selwyn-commons/holdfast/internal/lab/partition"
+	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// A server's ports are these plus its index. Peers and other gateways connect to a gateway's link port.
+	coordinatorPort, linkPort, httpPort, s3Port = 9000, 10000, 11000, 12000
+	maxServerCount                              = 1000
+	hostGroupPort                               = coordinatorPort - 1
+)
+
+// Options describes a run. The fields that JSON omits may differ between hosts.
+type Options struct {
+	MemberCount      int `json:"members"`
+	FileCount        int `json:"files"`
+	GatewayCount     int `json:"gateways"`
+	CoordinatorCount int `json:"coordinators"`
+	// Uplinks is trace.UplinksTiered or trace.UplinksSlow.
+	Uplinks  string         `json:"uplinks"`
+	Seed     uint64         `json:"seed"`
+	Phases   []Phase        `json:"phases"`
+	Settings *wire.Settings `json:"settings"`
+	// PeerFlags are added to every peer's command.
+	PeerFlags []string `json:"peer_flags,omitempty"`
+	// Hosts lists one host for each coordinator, one for each gateway, LoadHostCount that send requests, and then the
+	// hosts of the peers. Without it, this host does everything.
+	Hosts         []string `json:"hosts,omitempty"`
+	LoadHostCount int      `json:"load_hosts"`
+
+	HostIndex  int    `json:"-"`
+	Executable string `json:"-"`
+	// Directory receives a temporary directory for the data, and for the logs unless LogDirectory is set.
+	Directory    string       `json:"-"`
+	LogDirectory string       `json:"-"`
+	Logger       *slog.Logger `json:"-"`
+}
+
+// NewDefaultOptions returns the options of a final run, apart from its phases and hosts.
+func NewDefaultOptions() Options {
+	settings := wire.NewDefaultSettings()
+	// With the default size, 10,000 files would have only 60 sets of holders.
+	settings.MaxVolumeBytes = 16 << 20
+	return Options{
+		MemberCount: 300, FileCount: 10_000, GatewayCount: 8, CoordinatorCount: 1, LoadHostCount: 1, Uplinks: trace.UplinksTiered, Seed: 1, Settings: settings,
+	}
+}
+
+// Validate returns an error that names the first parameter that is out of range.
+func (o *Options) Validate() error {
+	switch {
+	case o.MemberCount < 1:
+		return fmt.Errorf("members is %d; expected at least 1", o.MemberCount)
+	case o.FileCount < 1:
+		return fmt.Errorf("files is %d; expected at least 1", o.FileCount)
+	case o.GatewayCount < 1 || o.GatewayCount > maxServerCount:
+		return fmt.Errorf("gateways is %d; expected 1 to %d", o.GatewayCount, maxServerCount)
+	case o.CoordinatorCount < 1 || o.CoordinatorCount > maxServerCount:
+		return fmt.Errorf("coordinators is %d; expected 1 to %d", o.CoordinatorCount, maxServerCount)
+	case o.Uplinks != trace.UplinksTiered && o.Uplinks != trace.UplinksSlow:
+		return fmt.Errorf("uplinks is %q; expected %q or %q", o.Uplinks, trace.UplinksTiered, trace.UplinksSlow)
+	case len(o.Phases) == 0:
+		return errors.New("there is no phase; expected at least one")
+	case o.LoadHostCount < 1 || (o.IsSingleHost() && o.LoadHostCount > 1):
+		return fmt.Errorf("load hosts is %d; expected 1, or more with a list of hosts", o.LoadHostCount)
+	case !o.IsSingleHost() && len(o.Hosts) <= o.getFirstPeerHost():
+		return fmt.Errorf("hosts has %d entries; expected %d for coordinators, gateways and load, and at least one for peers", len(o.Hosts), o.getFirstPeerHost())
+	case o.HostIndex < 0 || o.HostIndex >= o.countHosts():
+		return fmt.Errorf("host index is %d; expected 0 to %d", o.HostIndex, o.countHosts()-1)
+	}
+	return o.Settings.Validate()
+}
+
+// IsSingleHost reports whether this host has every role.
+func (o *Options) IsSingleHost() bool { return len(o.Hosts) == 0 }
+
+func (o *Options) countHosts() int { return max(len(o.Hosts), 1) }
+
+func (o *Options) getFirstPeerHost() int {
+	return o.CoordinatorCount + o.GatewayCount + o.LoadHostCount
+}
+
+func (o *Options) getAddress(hostIndex, port int) string {
+	host := homelink.HostAddress
+	if !o.IsSingleHost() {
+		host = o.Hosts[hostIndex]
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
+func (o *Options) getCoordinatorAddress(index int) string {
+	return o.getAddress(index, coordinatorPort+index)
+}
+
+func (o *Options) getGatewayAddress(index, basePort int) string {
+	return o.getAddress(o.CoordinatorCount+index, basePort+index)
+}
+
+// role is what a host or a process does.
+type role string
+
+const (
+	roleCoordinator role = "coordinator"
+	roleGateway     role = "gateway"
+	roleLoad        role = "load"
+	rolePeer        role = "peer"
+)
+
+// getSlice returns a host's part of a role, or false if it has none.
+func (o *Options) getSlice(hostIndex int, r role) (partition.Slice, bool) {
+	if o.IsSingleHost() {
+		return partition.Slice{}, true
+	}
+	slice := map[role]partition.Slice{
+		roleCoordinator: {Index: hostIndex, Count: o.CoordinatorCount},
+		roleGateway:     {Index: hostIndex - o.CoordinatorCount, Count: o.GatewayCount},
+		roleLoad:        {Index: hostIndex - o.CoordinatorCount - o.GatewayCount, Count: o.LoadHostCount},
+		rolePeer:        {Index: hostIndex - o.getFirstPeerHost(), Count: len(o.Hosts) - o.getFirstPeerHost()},
+	}[r]
+	return slice, slice.Index >= 0 && slice.Index < slice.Count
+}
+
+// listLocalIndexes returns the indexes of this host's nodes among the totalCount of a role.
+func (o *Options) listLocalIndexes(r role, totalCount int) (indexes []int) {
+	slice, hasRole := o.getSlice(o.HostIndex, r)
+	for index := slice.Index; hasRole && index < totalCount; index += slice.GetCount() {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}

@@ -1,0 +1,161 @@
+package reference
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
+	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/lab/summary"
+	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+)
+
+const reportVersion = 1
+
+// Report is the result of a run. docs/reference-workload.md defines its fields.
+type Report struct {
+	Version        int            `json:"version"`
+	Options        *Options       `json:"options"`
+	StoredBytes    int64          `json:"stored_bytes"`
+	PreloadSeconds float64        `json:"preload_s"`
+	Phases         []*PhaseReport `json:"phases"`
+}
+
+// Period describes the requests that were scheduled in a phase or in a part of it.
+type Period struct {
+	workload.Counts
+	MissRate              float64 `json:"miss_rate"`
+	OfferedBytesPerSecond float64 `json:"offered_bytes_per_s"`
+	GoodBytesPerSecond    float64 `json:"goodput_bytes_per_s"`
+	GoodReadsPerSecond    float64 `json:"goodput_reads_per_s"`
+	GoodUploadsPerSecond  float64 `json:"goodput_uploads_per_s"`
+	Photo                 Latency `json:"photo_latency"`
+}
+
+// Latency summarizes a distribution.
+type Latency struct {
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+	Max float64 `json:"max_ms"`
+}
+
+func (l Latency) String() string { return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms", l.P50, l.P99) }
+
+// PhaseReport is the result of a phase on all hosts.
+type PhaseReport struct {
+	Name string `json:"name"`
+	Period
+	Periods         []Period           `json:"periods"`
+	WorstPeriod     Period             `json:"worst_period"`
+	Causes          map[string]int64   `json:"causes"`
+	Latencies       map[string]Latency `json:"latencies"`
+	StalledShare    float64            `json:"stalled_share"`
+	RecoverySeconds *int               `json:"recovery_s,omitempty"`
+	SettlingSeconds *int               `json:"settling_s,omitempty"`
+	Roofline        *Roofline          `json:"roofline,omitempty"`
+
+	ReadBytes                int64   `json:"read_bytes"`
+	ByteHitRate              float64 `json:"byte_hit_rate"`
+	PeerBytesPerByte         float64 `json:"peer_bytes_per_byte_read"`
+	InterGatewayBytesPerByte float64 `json:"inter_gateway_bytes_per_byte_read"`
+	GatewaySecondsPerGB      float64 `json:"gateway_cpu_s_per_gb"`
+
+	Households Households         `json:"households"`
+	Storage    Storage            `json:"storage"`
+	Churn      *replay.Report     `json:"churn,omitempty"`
+	Usage      usage.Report       `json:"usage"`
+	BusyShares map[role]float64   `json:"busiest_host_cpu_share"`
+	Counters   map[string]float64 `json:"gateway_counters"`
+
+	MissExamples      []MissExample `json:"miss_examples"`
+	ViolationExamples []string      `json:"violation_examples"`
+	ReadsBySecond     []int64       `json:"reads_by_second"`
+	MissesBySecond    []int64       `json:"misses_by_second"`
+}
+
+// Households describes the uplinks of the homes that were online throughout.
+type Households struct {
+	Count int `json:"homes"`
+	// DelayP95 pools the time of all homes. The next three describe each home's own 95th percentile.
+	DelayP95        int64   `json:"delay_p95_ms"`
+	MedianHomeDelay int64   `json:"median_home_delay_p95_ms"`
+	WorstHomeDelay  int64   `json:"worst_home_delay_p95_ms"`
+	DelayedCount    int     `json:"homes_over_30_ms"`
+	MeanUtilization float64 `json:"mean_uplink_utilization"`
+}
+
+// Storage summarizes the system's status during a phase.
+type Storage struct {
+	SampleCount           int     `json:"status_samples"`
+	MinOnlineCount        int64   `json:"min_peers_online"`
+	RepairBytes           int64   `json:"repair_bytes"`
+	CompletionBytes       int64   `json:"completion_bytes"`
+	WrittenBytes          int64   `json:"written_bytes"`
+	CopiesPerFile         float64 `json:"copies_per_file"`
+	WorstUnreachableShare float64 `json:"worst_unreachable_share"`
+}
+
+// MissExample is a missed read with the holders that its file has after the phase.
+type MissExample struct {
+	workload.Miss
+	Holders []string `json:"holders"`
+}
+
+// Err returns an error if any phase saw a violation.
+func (r *Report) Err() error {
+	for _, phase := range r.Phases {
+		if phase.ViolationCount > 0 {
+			return fmt.Errorf("phase %q has %d violations, such as %s", phase.Name, phase.ViolationCount, phase.ViolationExamples[0])
+		}
+	}
+	return nil
+}
+
+// WriteSummary writes the report as text.
+func (r *Report) WriteSummary(writer io.Writer) error {
+	var table summary.Table
+	table.AddRow("Reference workload", "%d members with %s uplinks, %d gateways; %d files, %.1f GB, preloaded in %.0f s",
+		r.Options.MemberCount, r.Options.Uplinks, r.Options.GatewayCount, r.Options.FileCount, float64(r.StoredBytes)/1e9, r.PreloadSeconds)
+	for _, phase := range r.Phases {
+		phase.addRows(&table)
+	}
+	return table.WriteRows(writer)
+}
+
+func (p *PhaseReport) addRows(table *summary.Table) {
+	table.AddRow("Phase", "%s", p.Name)
+	for index, period := range p.Periods {
+		table.AddRow(fmt.Sprint("  Period ", index+1), "%d of %d reads missed (%.3f%%); %.0f of %.0f MB/s in time; photos %v; %d of %d uploads refused",
+			period.MissCount, period.ReadCount, 100*period.MissRate, period.GoodBytesPerSecond/1e6, period.OfferedBytesPerSecond/1e6,
+			period.Photo, period.RefusedCount, period.UploadCount)
+	}
+	table.AddRow("  Causes", "%s; %d reads unfinished, %d without a byte for 60 s; %d violations", formatMap("%s: %d", p.Causes), p.UnfinishedCount, p.SilentCount, p.ViolationCount)
+	if p.RecoverySeconds != nil {
+		table.AddRow("  Event", "misses ended %d s after its start and %d s after its end; %d of %d involved a faulty gateway",
+			*p.SettlingSeconds, *p.RecoverySeconds, p.FaultyMissCount, p.MissCount)
+	}
+	if r := p.Roofline; r != nil {
+		table.AddRow("  Roofline", "%d reads in time of at most %.0f (%.1f%%); %d of %d photos missed", p.InTimeCount, r.ReadCount, 100*r.AchievedShare, p.PhotoMissCount, p.PhotoCount)
+	}
+	table.AddRow("  Players", "first byte %v; seek %v; %.2f%% stalled", p.Latencies[workload.LatencyPlayerFirstByte], p.Latencies[workload.LatencyPlayerSeek], 100*p.StalledShare)
+	table.AddRow("  Video downloads", "first byte %v", p.Latencies[workload.LatencyVideoFirstByte])
+	table.AddRow("  Per byte read", "%.2f cache hits, %.2f from peers, %.2f between gateways", p.ByteHitRate, p.PeerBytesPerByte, p.InterGatewayBytesPerByte)
+	table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
+	h, s := p.Households, p.Storage
+	table.AddRow("  Households", "delay p95 %d ms; over 30 ms in %d of %d homes, at worst %d ms; uplinks %.0f%% used", h.DelayP95, h.DelayedCount, h.Count, h.WorstHomeDelay, 100*h.MeanUtilization)
+	table.AddRow("  Storage", "%.2f copies per file; at worst %d peers online and %.3f%% of files unreachable; %.0f MB of repair, %.0f MB written",
+		s.CopiesPerFile, s.MinOnlineCount, 100*s.WorstUnreachableShare, float64(s.RepairBytes)/1e6, float64(s.WrittenBytes)/1e6)
+	table.AddRow("  Test bed", "schedule lag %v; busiest hosts' CPU share: %s", p.Latencies[workload.LatencyScheduleLag], formatMap("%s %.2f", p.BusyShares))
+}
+
+func formatMap[Key ~string, Value any](entryFormat string, values map[Key]Value) string {
+	var entries []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		entries = append(entries, fmt.Sprintf(entryFormat, key, values[key]))
+	}
+	return cmp.Or(strings.Join(entries, ", "), "none")
+}
