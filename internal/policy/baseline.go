@@ -43,7 +43,7 @@ func (p *Planner) assessBaselineVolume(volume *Volume) (repair pendingRepair, is
 	}
 	if reachableCount >= settings.Floor {
 		// Eager repair saturates the uplinks, and its backlog is too long to be planned in every round.
-		volume.WaitUntil = p.population.now + longWait
+		volume.WaitUntil = p.population.now + blockedWait
 	}
 	repair = pendingRepair{risk: 1 / float32(reachableCount), hasFreeSlot: p.population.countSlots(volume)-settings.Target < settings.Spare}
 	return repair, repair.hasFreeSlot || len(volume.PartialHolders) > 0

@@ -3,8 +3,6 @@ package policy
 import "slices"
 
 const (
-	// A slot's cost is E[copyDiscount^reachable].
-	copyDiscount = 0.01
 	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
 	// an outage concentrates its unreachable time in the worst hour.
 	zoneOutageProbability    = 0.004

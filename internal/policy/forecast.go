@@ -69,7 +69,8 @@ type transitionRates struct {
 }
 
 type forecast struct {
-	rates [transitionCount]transitionRates
+	rates               [transitionCount]transitionRates
+	onlineProbabilities slotValues
 	// availability is the forecast share of time online, and uptime the observed one.
 	availability, uptime float32
 	observedHours        float32
@@ -164,21 +165,29 @@ func (p *Population) updateForecast(index PeerIndex) {
 	periodicityClass := min(int(periodicity/periodicityClassWidth), periodicityCount-1)
 	p.updateAvailability(result, onlineHours, absentHours, periodicityClass)
 
-	var weightSum float32
 	for slot, deviation := range deviations {
 		// The pattern is scaled so that its mean is the availability and its probabilities stay within 0 and 1.
 		probability := result.availability * (1 + deviation/max(onlineShare, 1e-9))
 		if result.availability > onlineShare {
 			probability = 1 - (1-result.availability)*(1-deviation/(1-onlineShare))
 		}
-		profile.weights[slot] = 1 - (1-copyDiscount)*min(probability, maxOnlineProbability)
-		weightSum += profile.weights[slot]
+		result.onlineProbabilities[slot] = min(probability, maxOnlineProbability)
 	}
-	profile.outageGain = slotCount / weightSum
+	p.updateWeights(index)
 	profile.weekendPresence = p.weekend.estimatePresence(&h.week)
 
 	p.updateRates(&result.rates[departure], departure, periodicityClass, &h.departures, &h.onlineHours)
 	p.updateRates(&result.rates[arrival], arrival, periodicityClass, &h.arrivals, &h.absentHours)
+}
+
+// updateWeights recomputes a peer's placement weights from its forecast and its uplink.
+func (p *Population) updateWeights(index PeerIndex) {
+	peer, profile := &p.peers[index], &p.profiles[index]
+	discount := computeCopyDiscount(peer.uplink)
+	for slot, probability := range &peer.forecast.onlineProbabilities {
+		profile.weights[slot] = 1 - (1-discount)*probability
+	}
+	profile.outageGain = slotCount / profile.weights.sum()
 }
 
 // updateAvailability corrects the peer's own offline share by how similar peers turned out.

@@ -30,6 +30,8 @@ type search struct {
 	ignoresCapacity bool
 	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
 	costScale float64
+	// unservedShare is that of the holder set.
+	unservedShare float32
 	// gap is set for a repair, whose destination should stay online until a holder returns.
 	gap *waitForecast
 
@@ -66,7 +68,7 @@ func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 		for position, incumbent := range holders {
 			p.loadNewHolders(holders, position)
 			s := search{pricing: prices, required: p.set.findMissingDiversity(population), costScale: 1 / max(p.typicalCost, negligibleCost)}
-			s.best, s.bestScore = incumbent, math.Inf(1)
+			s.best, s.bestScore, s.unservedShare = incumbent, math.Inf(1), p.computeUnservedShare(&prices)
 			p.scoreCandidate(&s, incumbent)
 			p.sampleCandidates(&s, sampleCount)
 			holders[position] = s.best
@@ -146,7 +148,9 @@ func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search
 	if p.selectionCount == 0 {
 		referenceCost = p.set.computeCost()
 	}
-	return search{pricing: p.newPricing(volumeBytes), costScale: 1 / max(referenceCost, negligibleCost), best: noPeer, bestScore: math.Inf(1)}
+	s := search{pricing: p.newPricing(volumeBytes), costScale: 1 / max(referenceCost, negligibleCost), best: noPeer, bestScore: math.Inf(1)}
+	s.unservedShare = p.computeUnservedShare(&s.pricing)
+	return s
 }
 
 // findDiverseCandidate searches for a peer that adds everything in missing, then one part of it, then for any peer.
@@ -224,7 +228,7 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 	if p.isBaseline {
 		return p.scoreBaselineCandidate(s, index)
 	}
-	price := s.computePrice(profile, load)
+	price := s.computePrice(profile, load) + s.computeCoveragePrice(profile, load)
 	isUnderLimit := price < overloadPrice
 	if price >= s.bestScore {
 		return isUnderLimit

@@ -127,8 +127,10 @@ type pricing struct {
 	volumeBytes int64
 	// A peer's fair load is loadShare*meanLoad + slack. The slack keeps prices smooth while peers hold few volumes.
 	meanLoad, slack float32
-	shardCount      float32
-	bandPrices      [bandCount]float32
+	// loadPerUplinkUnit is the size of the shard's volumes, without their copies, divided by the online uplink.
+	loadPerUplinkUnit float32
+	shardCount        float32
+	bandPrices        [bandCount]float32
 }
 
 func (p *Planner) newPricing(volumeBytes int64) pricing {
@@ -140,6 +142,7 @@ func (p *Planner) newPricing(volumeBytes int64) pricing {
 		slack:       min(float32(volumeBytes), meanLoad) + 1,
 		shardCount:  float32(p.shardCount),
 	}
+	result.loadPerUplinkUnit = float32(float64(p.memberLoad) / float64(p.population.settings.Target) / max(p.population.meanOnlineUplink/uplinkUnit, 1))
 	totalLoad := 1.0
 	for _, load := range p.bandLoads {
 		totalLoad += float64(load)

@@ -64,6 +64,8 @@ type PeerSpec struct {
 	Network string
 	// CapacityBytes and UplinkBytesPerSecond are unlimited when 0.
 	CapacityBytes, UplinkBytesPerSecond int64
+	// MeasuredUplinkBytesPerSecond is unknown when 0.
+	MeasuredUplinkBytesPerSecond int64
 }
 
 // Presence is one observation of a peer.

@@ -15,9 +15,6 @@ const (
 	// A peer's fair load is proportional to its capacity within these bounds.
 	minShareCapacity = 50_000_000_000
 	maxShareCapacity = 500_000_000_000
-	uplinkUnit       = 10_000
-	// unlimitedUplink is 1 Gbit/s, the rate assumed for a peer without an uplink limit.
-	unlimitedUplink = 125_000_000
 )
 
 // Population is the policy's knowledge of all peers. Its slices are indexed by PeerIndex and are split by access
@@ -42,6 +39,8 @@ type Population struct {
 	onlineCount                                        int
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
+	// meanOnlineUplink is the sum of uplink times availability over the members.
+	meanOnlineUplink float64
 	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
 	bandShares   [bandCount]float32
 	bandRevision int
@@ -60,7 +59,7 @@ type peerStatus struct {
 
 // placementProfile holds everything that scoring a candidate reads, in two cache lines.
 type placementProfile struct {
-	// weights is E[copyDiscount^online] in each slot.
+	// weights is E[discount^online] in each slot, for the discount of computeCopyDiscount.
 	weights slotValues
 	// outageGain is the factor by which losing this peer raises a set's cost: 1 over the mean of weights.
 	outageGain float32
@@ -107,17 +106,16 @@ func (p *Population) AddPeer(spec PeerSpec) PeerIndex {
 func (p *Population) UpdatePeer(index PeerIndex, spec PeerSpec) {
 	p.removeFromTotals(index)
 	peer, profile := &p.peers[index], &p.profiles[index]
-	peer.uplink = unlimitedUplink
-	if spec.UplinkBytesPerSecond > 0 {
-		peer.uplink = float64(spec.UplinkBytesPerSecond)
-	}
-	profile.uplinkUnits = uint16(min(math.Ceil(peer.uplink/uplinkUnit), math.MaxUint16))
+	peer.uplink = spec.estimateUplink()
+	profile.uplinkUnits = uint16(math.Ceil(peer.uplink / uplinkUnit))
+	p.updateWeights(index)
 	profile.capacityBytes = math.MaxInt64
 	if spec.CapacityBytes > 0 {
 		profile.capacityBytes = spec.CapacityBytes
 	}
-	// The capacity is self-declared, so its influence is bounded.
+	// The peer reports its capacity and its uplink itself, so their influence is bounded.
 	profile.loadShare = float32(min(max(profile.capacityBytes, minShareCapacity), maxShareCapacity)) / maxShareCapacity
+	profile.loadShare = max(profile.loadShare, float32(min(peer.uplink/maxShareUplink, 1)))
 	p.labels.applySpec(&peer.labels, index, spec)
 	profile.factors = p.labels.getFactors(peer.labels.group)
 	p.addToTotals(index)
@@ -266,6 +264,7 @@ func (p *Population) adjustTotals(index PeerIndex, delta int32) {
 	peer, status, profile := &p.peers[index], &p.statuses[index], &p.profiles[index]
 	if status.isMember {
 		p.memberLoadShare += float64(delta) * float64(profile.loadShare)
+		p.meanOnlineUplink += float64(delta) * peer.uplink * float64(peer.forecast.availability)
 	}
 	if status.presence != Online {
 		return

@@ -18,11 +18,11 @@ const (
 	// A volume waits below floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
 	maxRepairDelay     = 12 * time.Hour
 	repairDelayDivisor = 4
-	// A waiting volume is assessed again after shortWait if waiting costs at least 1/nearMargin of a repair, else
-	// after longWait.
-	shortWait  = time.Minute
-	longWait   = 10 * time.Minute
-	nearMargin = 3
+	// A waiting volume is assessed again after waitPerMargin for each multiple by which a repair costs more than waiting,
+	// from minWait to maxWait. One that cannot be repaired is assessed again after blockedWait.
+	waitPerMargin    = 3 * time.Minute
+	minWait, maxWait = time.Minute, 30 * time.Minute
+	blockedWait      = 10 * time.Minute
 
 	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
 	maxPeerTransfers = 4
@@ -172,7 +172,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		usableSpares = max(usableSpares-1, 0)
 	}
 	if repair.hasFreeSlot = usedSpares < usableSpares; !repair.hasFreeSlot && len(volume.PartialHolders) == 0 {
-		volume.WaitUntil = population.now + min(longWait, settings.getMaxRepairDelay())
+		volume.WaitUntil = population.now + min(blockedWait, settings.getMaxRepairDelay())
 		return repair, false
 	}
 	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
@@ -181,10 +181,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 	if repair.risk >= 1 || population.now >= deadline || !p.isWaitingSafe(volume.Holders) {
 		return repair, true
 	}
-	wait := longWait
-	if repair.risk*nearMargin >= 1 {
-		wait = shortWait
-	}
+	wait := time.Duration(min(max(float64(waitPerMargin)*float64(1/repair.risk-1), float64(minWait)), float64(maxWait)))
 	volume.WaitUntil = min(population.now+wait, population.now.Truncate(slotDuration)+slotDuration, deadline)
 	return repair, false
 }

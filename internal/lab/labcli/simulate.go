@@ -30,6 +30,7 @@ arguments give equal results. Policies other than holdfast run without the copy 
 	flags.IntVar(&peerCount, "peers", 0, "resample the trace to this many peers, with shifts of whole days; 0 keeps it")
 	flags.BoolVar(&includesHours, "hourly", false, "include the hourly series in the JSON report")
 	flags.IntVar(&options.RooflineDay, "roofline-day", 0, "day of the trace whose hours, with --hourly, include the read rate that the uplinks can carry")
+	flags.IntVar(&options.RooflineIntervalHours, "roofline-interval-hours", 0, "also measure that rate, and the late reads, once in this many hours")
 	addSimulateFlags(flags, &options)
 	addScenarioFlags(flags, &options.Scenario)
 	cliutil.RequireFlags(command, "trace")

@@ -46,6 +46,10 @@ type Options struct {
 	ReadBytesPerSecond int64
 	// RooflineDay, unless 0, is the day of the trace whose hours report the uplinks' roofline.
 	RooflineDay int
+	// RooflineIntervalHours, unless 0, also measures the roofline in each hour whose number is a multiple of it.
+	RooflineIntervalHours int
+	// EndDay, unless 0, ends the run before the trace does. The rest of the trace then shows which departures were permanent.
+	EndDay int
 	// DetectionDelay is the time from a departure until the policy observes it.
 	DetectionDelay time.Duration
 	// InstantDetectionShare is the fraction of departures that close their connections, and so are observed at once.
@@ -66,8 +70,8 @@ func NewDefaultOptions() Options {
 	return Options{
 		Settings: settings, Seed: 1, WarmupDays: 7,
 		BytesPerPeer: 10e9, VolumeBytes: defaults.MaxVolumeBytes,
-		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve three quarters.
-		ReadBytesPerSecond: 500_000,
+		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve half.
+		ReadBytesPerSecond: 1_000_000,
 		DetectionDelay:     wire.SilenceIntervals * defaults.GetHeartbeatInterval(), Step: 30 * time.Second,
 		Scenario: Scenario{OutageHours: 12},
 		Logger:   slog.New(slog.DiscardHandler),
@@ -94,6 +98,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("read rate is %d; expected at least 0", o.ReadBytesPerSecond)
 	case o.RooflineDay < 0:
 		return fmt.Errorf("roofline day is %d; expected at least 0", o.RooflineDay)
+	case o.RooflineIntervalHours < 0 || o.EndDay < 0:
+		return fmt.Errorf("roofline interval is %d and end day is %d; expected at least 0", o.RooflineIntervalHours, o.EndDay)
 	case o.DetectionDelay < 0 || o.RepairDelay < 0:
 		return fmt.Errorf("detection delay is %v and repair delay is %v; expected at least 0", o.DetectionDelay, o.RepairDelay)
 	case o.Step < time.Second || time.Hour%o.Step != 0:

@@ -1,53 +1,54 @@
 package simulate
 
 import (
-	"math"
-	"math/rand/v2"
-
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/readcost"
 )
 
 const (
 	// Each hour's read load is routed in readSamplesPerMember equal parts per member, each for a random volume.
-	readSamplesPerMember = 8
-	// These mirror the gateway's choice of a holder for one stripe.
-	stripeBytes        = 64 << 10
-	readLatencySeconds = 0.03
-	readCostJitter     = 0.25
-
-	endOfHolders policy.PeerIndex = -1
+	readSamplesPerMember = 4
+	// routingPassCount iterations approach the routing's fixed point, starting from that of the previous hour.
+	routingPassCount = 4
 )
+
+// getReadRate returns the bytes per second that pass the caches, which grow with the archive.
+func (s *simulation) getReadRate() float64 {
+	return float64(s.options.ReadBytesPerSecond) * float64(s.memberCount) * float64(s.countDueVolumes()) / float64(s.finalVolumeCount)
+}
+
+// readRouter divides each volume's reads among its online holders in proportion to their idle uplinks, as a gateway does.
+type readRouter struct {
+	// holders lists the holders of all sampled volumes, and ends the index at which each volume's list ends.
+	holders []policy.PeerIndex
+	ends    []int
+	// A peer's read rate is its weight times its demand.
+	weights, demands []float64
+}
 
 // sampleReads routes the current read load over the online holders, and sets each peer's read rate until the next call.
 func (s *simulation) sampleReads() {
-	for index := range s.peers {
-		s.peers[index].readRate = 0
-	}
-	shardSampleCount := 1 + readSamplesPerMember*s.memberCount/len(s.shards)
-	totalRate := float64(s.options.ReadBytesPerSecond) * float64(s.memberCount) * float64(s.countDueVolumes()) / float64(s.finalVolumeCount)
-	if !(totalRate > 0) {
-		return
-	}
-	s.markReportedStablePeers()
-	seed := s.random.Uint64()
-	s.runShards(func(h *shard) { h.drawReadSample(shardSampleCount, seed) })
-	sampleRate := totalRate / float64(shardSampleCount*len(s.shards))
-	for _, current := range s.shards {
-		start := 0
-		for end, index := range current.readSample {
-			if index == endOfHolders {
-				s.routeRead(current.readSample[start:end], sampleRate)
-				start = end + 1
-			}
+	router, sampleCount := &s.router, readSamplesPerMember*s.memberCount
+	sampleRate := s.getReadRate() / float64(sampleCount)
+	router.holders, router.ends = router.holders[:0], router.ends[:0]
+	for index := 0; index < sampleCount && sampleRate > 0; index++ {
+		if volumes := s.shards[index%len(s.shards)].volumes; len(volumes) > 0 {
+			router.holders = append(router.holders, volumes[s.random.IntN(len(volumes))].holders...)
+			router.ends = append(router.ends, len(router.holders))
 		}
 	}
-	for index := range s.peers {
-		p := &s.peers[index]
-		s.recorder.readRate += p.readRate
-		s.recorder.excessReadRate += max(p.readRate-p.uplink, 0)
-		if p.isStable {
-			s.recorder.stableReadRate += p.readRate
+	for range routingPassCount {
+		for index := range s.peers {
+			router.weights[index] = s.peers[index].computeReadWeight()
+		}
+		router.sumDemands(sampleRate)
+		for index := range s.peers {
+			p := &s.peers[index]
+			if p.readRate = router.weights[index] * router.demands[index]; p.isOnline {
+				// At the fixed point, idleRate plus readRate is the uplink.
+				p.idleRate = max(p.uplink/(1+p.readRate/p.idleRate), minRepairShare*p.uplink)
+			}
 		}
 	}
 }
@@ -66,39 +67,29 @@ func (s *simulation) markReportedStablePeers() {
 	}
 }
 
-// drawReadSample lists the online holders of random volumes. Each volume's list ends with endOfHolders.
-func (h *shard) drawReadSample(count int, seed uint64) {
-	h.readSample = h.readSample[:0]
-	random := rand.New(rand.NewPCG(seed, uint64(h.index)))
-	for ; count > 0 && len(h.volumes) > 0; count-- {
-		for _, index := range h.volumes[random.IntN(len(h.volumes))].holders {
-			if h.simulation.peers[index].isOnline {
-				h.readSample = append(h.readSample, index)
-			}
+func (r *readRouter) sumDemands(sampleRate float64) {
+	clear(r.demands)
+	start := 0
+	for _, end := range r.ends {
+		weightSum := 0.0
+		for _, index := range r.holders[start:end] {
+			weightSum += r.weights[index]
 		}
-		h.readSample = append(h.readSample, endOfHolders)
+		demand := stats.DivideOrZero(sampleRate, weightSum)
+		for _, index := range r.holders[start:end] {
+			r.demands[index] += demand
+		}
+		start = end
 	}
 }
 
-// routeRead adds rate to the holder with the lowest cost, as a gateway computes it.
-func (s *simulation) routeRead(holders []policy.PeerIndex, rate float64) {
-	var best *peer
-	bestCost := math.Inf(1)
-	for _, index := range holders {
-		p := &s.peers[index]
-		// Beyond saturation the idle rate stays positive and keeps falling, so the least overloaded holder wins.
-		idleRate := max(p.uplink-p.readRate-rate, minRepairShare*p.uplink*p.uplink/max(p.readRate+rate, p.uplink))
-		cost := readLatencySeconds + stripeBytes/idleRate
-		if p.isReportedStable {
-			queueSeconds := stripeBytes/idleRate - stripeBytes/p.uplink
-			cost = readcost.ComputeStableCost(cost, queueSeconds)
-		}
-		cost *= 1 + readCostJitter*s.random.Float64()
-		if cost < bestCost {
-			best, bestCost = p, cost
-		}
+// computeReadWeight returns the peer's idle uplink, reduced for a stable peer.
+func (p *peer) computeReadWeight() float64 {
+	switch {
+	case !p.isOnline:
+		return 0
+	case p.isReportedStable:
+		return 1 / readcost.ComputeStableCost(1/p.idleRate, 1/p.idleRate-1/p.uplink)
 	}
-	if best != nil {
-		best.readRate += rate
-	}
+	return p.idleRate
 }

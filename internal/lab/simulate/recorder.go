@@ -24,11 +24,10 @@ type recorder struct {
 	ranking []policy.PeerIndex
 	hours   []HourReport
 	outages []OutageReport
-	// These are the totals at the end of the previous step and of the previous hour.
-	stepTotals, hourTotals totals
+	// hourTotals covers the current hour so far, and runTotals the hours before it.
+	hourTotals, runTotals totals
 	// The read rates are sums over peers and hours.
-	readRate, stableReadRate, excessReadRate float64
-	countedCopies, countedVolumes            int
+	readRate, excessReadRate float64
 }
 
 // rankPeers returns the peers in descending order of their online time after the warm-up.
@@ -61,25 +60,27 @@ func (s *simulation) prepareOutageReports(peerCount int) {
 	}
 }
 
-func (s *simulation) sumTotals() (sum totals, volumeCount int) {
+func (s *simulation) countVolumes() (count int) {
 	for _, current := range s.shards {
-		sum.add(&current.totals)
-		volumeCount += len(current.volumes)
+		count += len(current.volumes)
 	}
-	return sum, volumeCount
+	return count
 }
 
-// measureSince returns the unreachable share of file-time, and the repair as a share of the stored bytes.
-func (s *simulation) measureSince(previous *totals) (unavailablePPM, repairPercent float64) {
-	sum, volumeCount := s.sumTotals()
-	unavailablePPM = 1e6 * stats.DivideOrZero(sum.unavailableSeconds-previous.unavailableSeconds, sum.storedSeconds-previous.storedSeconds)
-	repairPercent = 100 * stats.DivideOrZero(sum.repairBytes-previous.repairBytes, float64(volumeCount)*float64(s.options.VolumeBytes))
-	*previous = sum
-	return unavailablePPM, repairPercent
+// convertTotals returns the unreachable share of file-time, and the repair as a share of the stored bytes.
+func (s *simulation) convertTotals(sum *totals) (unavailablePPM, repairPercent float64) {
+	return 1e6 * stats.DivideOrZero(sum.unavailableSeconds, sum.storedSeconds),
+		100 * stats.DivideOrZero(sum.repairBytes, float64(s.countVolumes())*float64(s.options.VolumeBytes))
 }
 
 func (s *simulation) recordStep() {
-	unavailablePPM, repairPercent := s.measureSince(&s.recorder.stepTotals)
+	var sum totals
+	for _, current := range s.shards {
+		sum.add(&current.totals)
+		current.totals = totals{}
+	}
+	s.recorder.hourTotals.add(&sum)
+	unavailablePPM, repairPercent := s.convertTotals(&sum)
 	length := s.options.Scenario.getOutageLength()
 	for index := range s.recorder.outages {
 		outage := &s.recorder.outages[index]
@@ -96,21 +97,34 @@ func (s *simulation) recordStep() {
 
 func (s *simulation) recordHour() {
 	hour := HourReport{Hour: int(s.now/time.Hour) - 1, OnlinePeers: s.population.CountOnline()}
-	hour.UnavailablePPM, hour.RepairPercent = s.measureSince(&s.recorder.hourTotals)
-	if s.options.RooflineDay > 0 && hour.Hour/24 == s.options.RooflineDay {
-		s.measureRoofline(&hour)
+	r, volumeCount := &s.recorder, s.countVolumes()
+	hour.totals, r.hourTotals = r.hourTotals, totals{}
+	r.runTotals.add(&hour.totals)
+	hour.UnavailablePPM, hour.RepairPercent = s.convertTotals(&hour.totals)
+	hour.LowUplinkPPM = 1e6 * stats.DivideOrZero(hour.totals.lowUplinkSeconds, hour.totals.storedSeconds)
+	if o := &s.options; o.RooflineDay > 0 && hour.Hour/24 == o.RooflineDay || o.RooflineIntervalHours > 0 && hour.Hour%o.RooflineIntervalHours == 0 {
+		s.measureUplinks(&hour)
 	}
-	var stableBytes, countedBytes float64
+	var stableBytes, reportedStableBytes, countedBytes float64
 	for index := range s.peers {
-		if p := &s.peers[index]; s.population.Classify(policy.PeerIndex(index)) != policy.StateExpired {
-			countedBytes += float64(p.usedBytes)
-			if p.isStable {
-				stableBytes += float64(p.usedBytes)
-			}
+		p := &s.peers[index]
+		if s.population.Classify(policy.PeerIndex(index)) == policy.StateExpired {
+			continue
+		}
+		countedBytes += float64(p.usedBytes)
+		hour.readRate += p.readRate
+		r.excessReadRate += max(p.readRate-p.uplink, 0)
+		if p.isStable {
+			stableBytes += float64(p.usedBytes)
+			hour.stableReadRate += p.readRate
+		}
+		if p.isReportedStable {
+			reportedStableBytes += float64(p.usedBytes)
 		}
 	}
-	hour.StableStorageShare = stats.DivideOrZero(stableBytes, countedBytes)
-	_, volumeCount := s.sumTotals()
+	r.readRate += hour.readRate
+	hour.StableStorageShare, hour.ReportedStableStorageShare = stats.DivideOrZero(stableBytes, countedBytes), stats.DivideOrZero(reportedStableBytes, countedBytes)
+	hour.countedCopies, hour.volumeCount = countedBytes/float64(s.options.VolumeBytes), float64(volumeCount)
 	belowFloorCount := 0
 	for _, current := range s.shards {
 		for _, id := range current.repairQueue {
@@ -118,12 +132,10 @@ func (s *simulation) recordHour() {
 				belowFloorCount++
 			}
 		}
-		s.recorder.countedCopies -= len(current.transfers)
+		hour.countedCopies -= float64(len(current.transfers))
 	}
 	hour.BelowFloorPercent = 100 * stats.DivideOrZero(belowFloorCount, volumeCount)
-	s.recorder.countedCopies += int(math.Round(countedBytes / float64(s.options.VolumeBytes)))
-	s.recorder.countedVolumes += volumeCount
-	s.recorder.hours = append(s.recorder.hours, hour)
+	r.hours = append(r.hours, hour)
 	if s.now%day == 0 || s.now == s.end {
 		s.runShards((*shard).auditCopyCounts)
 	}
@@ -141,26 +153,24 @@ func (h *shard) auditCopyCounts() {
 }
 
 func (s *simulation) buildReport() *Report {
-	sum, volumeCount := s.sumTotals()
-	r, volumeBytes := &s.recorder, float64(s.options.VolumeBytes)
+	sum, volumeCount, refusedCount := &s.recorder.runTotals, s.countVolumes(), 0
+	r := &s.recorder
 	report := &Report{
 		Policy: s.options.Settings.Name, Members: s.memberCount, Days: (s.end - s.start).Hours() / 24,
 		Shards: len(s.shards), Volumes: volumeCount, StoredBytes: int64(volumeCount) * s.options.VolumeBytes,
-		UnavailablePPM:        1e6 * stats.DivideOrZero(sum.unavailableSeconds, sum.storedSeconds),
-		RepairPercentPerDay:   100 * stats.DivideOrZero(sum.repairBytes/volumeBytes, sum.storedSeconds/day.Seconds()),
-		RepairBytes:           int64(sum.repairBytes),
-		WrittenBytes:          int64(sum.repairBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
-		StartedRepairs:        sum.startedRepairs,
-		CompletedRepairs:      sum.completedRepairs,
-		MeanCountedCopies:     stats.DivideOrZero(r.countedCopies, r.countedVolumes),
-		UploadsRefusedPercent: 100 * stats.DivideOrZero(sum.refusedVolumes, sum.refusedVolumes+volumeCount),
-		StablePeerReadShare:   stats.DivideOrZero(r.stableReadRate, r.readRate),
-		ExcessReadShare:       stats.DivideOrZero(r.excessReadRate, r.readRate),
-		Outages:               r.outages, Hours: r.hours,
+		PeriodReport:     s.summarizePeriod(r.hours),
+		LastQuarter:      s.summarizePeriod(r.hours[len(r.hours)*3/4:]),
+		RepairBytes:      int64(sum.repairBytes),
+		WrittenBytes:     int64(sum.repairBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
+		StartedRepairs:   sum.startedRepairs,
+		CompletedRepairs: sum.completedRepairs,
+		ExcessReadShare:  stats.DivideOrZero(r.excessReadRate, r.readRate),
+		Outages:          r.outages, Hours: r.hours,
 	}
 	report.CopiesWrittenPerFile = stats.DivideOrZero(report.WrittenBytes, report.StoredBytes)
 	filesPerVolume := max(s.options.VolumeBytes/archive.MeanFileSize, 1)
 	for _, current := range s.shards {
+		refusedCount += current.refusedCount
 		report.MaxCountedCopies = max(report.MaxCountedCopies, current.maxCountedCopies)
 		report.OverLimitFiles += int64(len(current.overLimitVolumes)) * filesPerVolume
 		for id := range int32(len(current.volumes)) {
@@ -174,17 +184,14 @@ func (s *simulation) buildReport() *Report {
 			report.PeersOverQuota++
 		}
 	}
-	// During the fill, one volume is too large a share of the archive for an hourly maximum to mean anything.
-	report.summarizeHours(r.hours[(s.fillEnd-s.start)/time.Hour:])
+	report.UploadsRefusedPercent = 100 * stats.DivideOrZero(refusedCount, refusedCount+volumeCount)
+	report.summarizeEvening(s.omitFill(r.hours))
 	return report
 }
 
-func (r *Report) summarizeHours(hours []HourReport) {
+func (r *Report) summarizeEvening(hours []HourReport) {
 	var departureCounts, repairPercents, sampleCounts [24]float64
 	for index, hour := range hours {
-		r.WorstHourUnavailablePPM = max(r.WorstHourUnavailablePPM, hour.UnavailablePPM)
-		r.PeakRepairPercentPerHour = max(r.PeakRepairPercentPerHour, hour.RepairPercent)
-		r.StablePeerStorageShare = max(r.StablePeerStorageShare, hour.StableStorageShare)
 		departureCounts[hour.Hour%24] += float64(hours[max(index-1, 0)].OnlinePeers - hour.OnlinePeers)
 		repairPercents[hour.Hour%24] += hour.RepairPercent
 		sampleCounts[hour.Hour%24]++

@@ -11,6 +11,8 @@ type transfer struct {
 	// source starts as plan.Source, and is replaced if that departs.
 	source         policy.PeerIndex
 	remainingBytes float64
+	// cause is the total that receives the bytes if the transfer completes.
+	cause *float64
 }
 
 // startRepairs presents the queued volumes to the policy, and starts the transfers that it returns.
@@ -41,7 +43,7 @@ func (h *shard) startRepairs() {
 	for _, plan := range planRepairs(h.candidates) {
 		id := int32(plan.VolumeID)
 		h.volumes[id].isTransferring = true
-		h.transfers = append(h.transfers, transfer{plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes)})
+		h.transfers = append(h.transfers, transfer{plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes), cause: h.findCause(id)})
 		h.addLoad(plan.Destination, 1)
 		h.totals.startedRepairs++
 		if h.settings.Name == policy.NameTotalRecall {
@@ -73,7 +75,9 @@ func (h *shard) completeTransfers() {
 		id := int32(t.plan.VolumeID)
 		h.finishTransfer(t)
 		h.linkHolder(id, t.plan.Destination)
-		h.adjustOnlineCount(id, 1)
+		h.recordCopyCount(id)
+		*t.cause += float64(t.plan.Bytes)
+		h.adjustOnlineCounts(t.plan.Destination, 1, id)
 		h.adjustReachableCount(id, 1)
 		h.totals.completedRepairs++
 		return true
@@ -106,6 +110,7 @@ func (h *shard) cancelTransfers() {
 		}
 		h.finishTransfer(t)
 		h.addLoad(t.plan.Destination, -1)
+		h.totals.breakdown.Incomplete += float64(t.plan.Bytes) - t.remainingBytes
 		return true
 	})
 }
@@ -140,6 +145,7 @@ func (h *shard) rejoinHolders() {
 			}
 			if !isVerified {
 				h.totals.repairBytes += float64(s.options.VolumeBytes)
+				h.totals.breakdown.Verification += float64(s.options.VolumeBytes)
 			}
 			h.removeHolder(id, s.population.SelectSurplusHolder(counted, reachable))
 		}

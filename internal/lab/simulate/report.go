@@ -15,29 +15,26 @@ type Report struct {
 	Volumes     int     `json:"volumes"`
 	StoredBytes int64   `json:"stored_bytes"`
 
-	UnavailablePPM          float64 `json:"unavailable_ppm"`
-	WorstHourUnavailablePPM float64 `json:"worst_hour_unavailable_ppm"`
-	LostFiles               int64   `json:"lost_files"`
-	UploadsRefusedPercent   float64 `json:"uploads_refused_percent"`
+	PeriodReport
+	// LastQuarter covers the last quarter of the time after the warm-up.
+	LastQuarter PeriodReport `json:"last_quarter"`
 
-	RepairPercentPerDay      float64 `json:"repair_percent_per_day"`
-	PeakRepairPercentPerHour float64 `json:"peak_repair_percent_per_hour"`
-	EveningHour              int     `json:"evening_hour"`
-	EveningRepairPercent     float64 `json:"evening_repair_percent"`
-	RepairBytes              int64   `json:"repair_bytes"`
-	WrittenBytes             int64   `json:"written_bytes"`
-	StartedRepairs           int     `json:"started_repairs"`
-	CompletedRepairs         int     `json:"completed_repairs"`
+	LostFiles             int64   `json:"lost_files"`
+	UploadsRefusedPercent float64 `json:"uploads_refused_percent"`
+
+	EveningHour          int     `json:"evening_hour"`
+	EveningRepairPercent float64 `json:"evening_repair_percent"`
+	RepairBytes          int64   `json:"repair_bytes"`
+	WrittenBytes         int64   `json:"written_bytes"`
+	StartedRepairs       int     `json:"started_repairs"`
+	CompletedRepairs     int     `json:"completed_repairs"`
 
 	CopiesWrittenPerFile float64 `json:"copies_written_per_file"`
-	MeanCountedCopies    float64 `json:"mean_counted_copies"`
 	MaxCountedCopies     int     `json:"max_counted_copies"`
 	OverLimitFiles       int64   `json:"over_limit_files"`
 
-	StablePeerStorageShare float64 `json:"stable_peer_storage_share"`
-	StablePeerReadShare    float64 `json:"stable_peer_read_share"`
-	ExcessReadShare        float64 `json:"excess_read_share"`
-	PeersOverQuota         int     `json:"peers_over_quota"`
+	ExcessReadShare float64 `json:"excess_read_share"`
+	PeersOverQuota  int     `json:"peers_over_quota"`
 
 	Outages []OutageReport `json:"outages,omitempty"`
 	Hours   []HourReport   `json:"hours,omitempty"`
@@ -51,9 +48,17 @@ type HourReport struct {
 	RepairPercent      float64 `json:"repair_percent"`
 	BelowFloorPercent  float64 `json:"below_floor_percent"`
 	StableStorageShare float64 `json:"stable_storage_share"`
-	// The next two are set on Options.RooflineDay.
+	// ReportedStableStorageShare is for the peers that a coordinator calls stable at that time.
+	ReportedStableStorageShare float64 `json:"reported_stable_storage_share"`
+	LowUplinkPPM               float64 `json:"low_uplink_ppm"`
+	// The next three are set in the hours that Options.RooflineDay and Options.RooflineIntervalHours select.
 	OnlineUplinkBytesPerSecond float64 `json:"online_uplink_bytes_per_s,omitempty"`
 	RooflineBytesPerSecond     float64 `json:"roofline_bytes_per_s,omitempty"`
+	LateReadPPM                float64 `json:"late_read_ppm,omitempty"`
+
+	totals                     totals
+	readRate, stableReadRate   float64
+	countedCopies, volumeCount float64
 }
 
 // OutageReport describes the duration of one injected outage.
@@ -77,6 +82,14 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 		r.UnavailablePPM, r.WorstHourUnavailablePPM, r.LostFiles, r.UploadsRefusedPercent)
 	fmt.Fprintf(&text, "Repair       %.2f%% of stored bytes per day, %.2f%% in the peak hour, %.2f%% per evening\n",
 		r.RepairPercentPerDay, r.PeakRepairPercentPerHour, r.EveningRepairPercent)
+	causes := &r.RepairBreakdown
+	fmt.Fprintf(&text, "Causes       %.2f%% per day for destroyed copies, %.2f%% for long absences, %.2f%% for routine ones; %.2f%% made no copy\n",
+		causes.Replacement, causes.LongAbsence, causes.Routine, causes.Incomplete+causes.Verification)
+	fmt.Fprintf(&text, "Low uplink   %.2f ppm of file-time under 4 Mbit/s, %.0f ppm in the worst hour\n", r.LowUplinkPPM, r.WorstHourLowUplinkPPM)
+	if r.UsableUplinkShare > 0 {
+		fmt.Fprintf(&text, "Roofline     %.1f%% of the online uplinks, %.1f%% in the worst measured hour; %.0f ppm of reads late\n",
+			100*r.UsableUplinkShare, 100*r.WorstHourUsableUplinkShare, r.LateReadPPM)
+	}
 	fmt.Fprintf(&text, "Copies       %.2f written per file, %.2f counted on average, %d at most; %d files over the limit\n",
 		r.CopiesWrittenPerFile, r.MeanCountedCopies, r.MaxCountedCopies, r.OverLimitFiles)
 	fmt.Fprintf(&text, "Stable 5%%    %.1f%% of bytes, %.1f%% of reads\n", 100*r.StablePeerStorageShare, 100*r.StablePeerReadShare)

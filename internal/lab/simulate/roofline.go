@@ -1,9 +1,8 @@
 package simulate
 
 import (
-	"cmp"
 	"math"
-	"slices"
+	"math/rand/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
@@ -17,8 +16,8 @@ type holderShare struct {
 	share     float64
 }
 
-// measureRoofline records the online peers' uplinks, and the read rate that they can carry.
-func (s *simulation) measureRoofline(hour *HourReport) {
+// measureUplinks records the online peers' uplinks, the read rate that they can carry, and the late reads at the current rate.
+func (s *simulation) measureUplinks(hour *HourReport) {
 	uplinks := make([]float64, len(s.peers))
 	for index, p := range s.peers {
 		if uplinks[index] = p.uplink; p.isOnline {
@@ -26,44 +25,34 @@ func (s *simulation) measureRoofline(hour *HourReport) {
 		}
 	}
 	var volumes [][]holderShare
+	var holders []holderShare
 	for _, current := range s.shards {
 		for id := range current.volumes {
-			var holders []holderShare
+			start := len(holders)
 			for _, index := range current.volumes[id].holders {
 				if s.peers[index].isOnline {
 					holders = append(holders, holderShare{peerIndex: int(index)})
 				}
 			}
-			if len(holders) > 0 {
-				volumes = append(volumes, holders)
+			if len(holders) > start {
+				volumes = append(volumes, holders[start:])
 			}
 		}
 	}
 	hour.RooflineBytesPerSecond = computeRoofline(uplinks, volumes)
+	if rate := s.getReadRate(); rate > 0 && len(volumes) > 0 {
+		hour.LateReadPPM = 1e6 * estimateLateShare(uplinks, volumes, rate, rand.New(rand.NewPCG(s.options.Seed, uint64(hour.Hour))))
+	}
 }
 
 // computeRoofline returns the highest rate of reads, equal for all volumes, that exceeds no uplink. It fills each volume's
 // least utilized holders in turn, which converges to the best routing from below.
 func computeRoofline(uplinks []float64, volumes [][]holderShare) float64 {
 	loads := make([]float64, len(uplinks))
-	getUtilization := func(holder holderShare) float64 { return loads[holder.peerIndex] / uplinks[holder.peerIndex] }
 	for range rooflinePassCount {
 		for _, holders := range volumes {
-			for _, holder := range holders {
-				loads[holder.peerIndex] -= holder.share
-			}
-			slices.SortFunc(holders, func(a, b holderShare) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
-			load, uplink, level := 1.0, 0.0, math.Inf(1)
-			for _, holder := range holders {
-				if getUtilization(holder) < level {
-					load, uplink = load+loads[holder.peerIndex], uplink+uplinks[holder.peerIndex]
-					level = load / uplink
-				}
-			}
-			for index, holder := range holders {
-				holders[index].share = max(level*uplinks[holder.peerIndex]-loads[holder.peerIndex], 0)
-				loads[holder.peerIndex] += holders[index].share
-			}
+			removeShares(holders, loads)
+			splitLoad(holders, uplinks, loads, 1)
 		}
 	}
 	maxUtilization := 0.0
@@ -71,4 +60,33 @@ func computeRoofline(uplinks []float64, volumes [][]holderShare) float64 {
 		maxUtilization = max(maxUtilization, load/uplinks[index])
 	}
 	return stats.DivideOrZero(float64(len(volumes)), maxUtilization)
+}
+
+func removeShares(holders []holderShare, loads []float64) {
+	for _, holder := range holders {
+		loads[holder.peerIndex] -= holder.share
+	}
+}
+
+// splitLoad adds amount to the loads of the least utilized holders, so that these reach one utilization, which it
+// returns. It sets the holders' shares.
+func splitLoad(holders []holderShare, uplinks, loads []float64, amount float64) (level float64) {
+	level = math.Inf(1)
+	for previousCount := len(holders) + 1; ; {
+		load, uplink, count := amount, 0.0, 0
+		for _, holder := range holders {
+			if loads[holder.peerIndex] < level*uplinks[holder.peerIndex] {
+				load, uplink, count = load+loads[holder.peerIndex], uplink+uplinks[holder.peerIndex], count+1
+			}
+		}
+		if count == 0 || count >= previousCount {
+			break
+		}
+		level, previousCount = load/uplink, count
+	}
+	for index, holder := range holders {
+		holders[index].share = max(level*uplinks[holder.peerIndex]-loads[holder.peerIndex], 0)
+		loads[holder.peerIndex] += holders[index].share
+	}
+	return level
 }

@@ -13,12 +13,16 @@ type volume struct {
 	// belowFloorSince is valid while the volume is in the shard's repair queue.
 	belowFloorSince time.Duration
 	isTransferring  bool
+	// maxCopyCount is the largest number of copies that have existed at once.
+	maxCopyCount int16
 }
 
 type volumeCounters struct {
 	// onlineCount is the true number of online holders, and reachableCount the number that the policy sees.
 	onlineCount, reachableCount int16
-	isQueued                    bool
+	// onlineUplinkUnits is the sum of the online holders' uplinkUnits.
+	onlineUplinkUnits int32
+	isQueued          bool
 	// waitSteps is the number of steps for which the policy need not see the volume again.
 	waitSteps uint16
 }
@@ -28,21 +32,23 @@ type loadChange struct {
 	volumeCount int32
 }
 
-// totals are sums since the first upload.
+// totals are sums over a period.
 type totals struct {
 	// These are integrals of numbers of volumes over seconds.
-	storedSeconds, unavailableSeconds float64
-	repairBytes                       float64
-	initialCopies, refusedVolumes     int
-	startedRepairs, completedRepairs  int
+	storedSeconds, unavailableSeconds, lowUplinkSeconds float64
+	repairBytes                                         float64
+	// breakdown is in bytes.
+	breakdown                                       RepairBreakdown
+	initialCopies, startedRepairs, completedRepairs int
 }
 
 func (t *totals) add(other *totals) {
 	t.storedSeconds += other.storedSeconds
 	t.unavailableSeconds += other.unavailableSeconds
+	t.lowUplinkSeconds += other.lowUplinkSeconds
 	t.repairBytes += other.repairBytes
+	t.breakdown.addScaled(&other.breakdown, 1)
 	t.initialCopies += other.initialCopies
-	t.refusedVolumes += other.refusedVolumes
 	t.startedRepairs += other.startedRepairs
 	t.completedRepairs += other.completedRepairs
 }
@@ -64,16 +70,16 @@ type shard struct {
 	rejoining     []int32
 	loadChanges   []loadChange
 
-	unavailableCount int
-	integratedUntil  time.Duration
-	maxCountedCopies int
+	unavailableCount, lowUplinkCount, refusedCount int
+	integratedUntil                                time.Duration
+	maxCountedCopies                               int
 	// overLimitVolumes holds the volumes that were over the limit with one reachable copy.
 	overLimitVolumes map[int32]bool
-	totals           totals
+	// totals covers the time since the previous step was recorded.
+	totals totals
 
-	// These buffers are reused between steps.
+	// candidates is reused between steps.
 	candidates []policy.Volume
-	readSample []policy.PeerIndex
 }
 
 func newShard(s *simulation, index int) *shard {
@@ -116,6 +122,7 @@ func (h *shard) integrateTotals(now time.Duration) {
 	seconds := (now - h.integratedUntil).Seconds()
 	h.totals.storedSeconds += seconds * float64(len(h.volumes))
 	h.totals.unavailableSeconds += seconds * float64(h.unavailableCount)
+	h.totals.lowUplinkSeconds += seconds * float64(h.lowUplinkCount)
 	h.integratedUntil = now
 }
 
@@ -129,18 +136,30 @@ func (c change) getDelta() int16 {
 
 func (h *shard) applyTrueChange(current change) {
 	h.integrateTotals(current.time)
-	for _, id := range h.volumesByPeer[current.peer] {
-		h.adjustOnlineCount(id, current.getDelta())
+	s, volumeIDs := h.simulation, h.volumesByPeer[current.peer]
+	h.adjustOnlineCounts(current.peer, current.getDelta(), volumeIDs...)
+	if current.isWiped || !current.isOnline && current.time == s.peers[current.peer].leftAt {
+		h.totals.breakdown.Destroyed += float64(len(volumeIDs)) * float64(s.options.VolumeBytes)
 	}
 }
 
-func (h *shard) adjustOnlineCount(id int32, delta int16) {
-	counters := &h.counters[id]
-	if counters.onlineCount == 0 {
-		h.unavailableCount--
+// adjustOnlineCounts adds or removes one online holder of each volume.
+func (h *shard) adjustOnlineCounts(index policy.PeerIndex, delta int16, volumeIDs ...int32) {
+	uplinkDelta := int32(delta) * h.simulation.peers[index].uplinkUnits
+	for _, id := range volumeIDs {
+		counters := &h.counters[id]
+		h.adjustShortageCounts(counters, -1)
+		counters.onlineCount += delta
+		counters.onlineUplinkUnits += uplinkDelta
+		h.adjustShortageCounts(counters, 1)
 	}
-	if counters.onlineCount += delta; counters.onlineCount == 0 {
-		h.unavailableCount++
+}
+
+func (h *shard) adjustShortageCounts(counters *volumeCounters, delta int) {
+	if counters.onlineUplinkUnits < requiredUplinkUnits {
+		if h.lowUplinkCount += delta; counters.onlineCount == 0 {
+			h.unavailableCount += delta
+		}
 	}
 }
 
@@ -175,7 +194,7 @@ func (h *shard) removeHolder(id int32, index policy.PeerIndex) {
 	h.addLoad(index, -1)
 	p := &h.simulation.peers[index]
 	if p.isOnline {
-		h.adjustOnlineCount(id, -1)
+		h.adjustOnlineCounts(index, -1, id)
 	}
 	if p.isSeenOnline {
 		h.adjustReachableCount(id, -1)
@@ -192,23 +211,25 @@ func (h *shard) removeWipedHolder(index policy.PeerIndex) {
 func (h *shard) uploadVolumes() {
 	s := h.simulation
 	dueCount := (s.countDueVolumes() + len(s.shards) - 1 - h.index) / len(s.shards)
-	for len(h.volumes)+h.totals.refusedVolumes < dueCount {
+	for len(h.volumes)+h.refusedCount < dueCount {
 		holders, err := h.planner.SelectHolders(s.options.VolumeBytes)
 		if err != nil {
-			h.totals.refusedVolumes++
+			h.refusedCount++
 			continue
 		}
 		id := int32(len(h.volumes))
 		h.volumes, h.counters = append(h.volumes, volume{}), append(h.counters, volumeCounters{})
 		h.unavailableCount++
+		h.lowUplinkCount++
 		for _, index := range holders {
 			h.linkHolder(id, index)
 			h.addLoad(index, 1)
 			if s.peers[index].isOnline {
-				h.adjustOnlineCount(id, 1)
+				h.adjustOnlineCounts(index, 1, id)
 			}
 		}
 		h.adjustReachableCount(id, int16(len(holders)))
+		h.recordCopyCount(id)
 		h.totals.initialCopies += len(holders)
 		h.maxCountedCopies = max(h.maxCountedCopies, len(holders))
 	}

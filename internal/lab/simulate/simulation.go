@@ -23,20 +23,31 @@ const (
 	reserveVolumes = 4
 	// minRepairShare is the share of a saturated uplink that is idle between bursts of reads.
 	minRepairShare = 0.02
+	// A read needs requiredUplinkUnits of uplinkUnit bytes per second, which is 4 Mbit/s, to meet its deadline.
+	uplinkUnit, requiredUplinkUnits = 125, 4000
+	// uplinkErrorSigma is the log-normal error of a measured uplink.
+	uplinkErrorSigma = 0.1
+	// A last session is a permanent departure if the trace continues for minPermanentAbsence.
+	minPermanentAbsence = 14 * day
 )
 
 // peer is a peer's true state. Shards only read it.
 type peer struct {
 	// These delimit the current session, or the last one.
 	onlineSince, onlineUntil time.Duration
-	// uplink and readRate are in bytes per second.
-	uplink, readRate float64
+	// leftAt is the time of the permanent departure, or 0.
+	leftAt time.Duration
+	// These are in bytes per second.
+	uplink, readRate, idleRate float64
 	// usedBytes includes staged transfers.
 	usedBytes     int64
 	nextSession   int32
 	outgoingCount int32
-	isOnline      bool
-	isSeenOnline  bool
+	// uplinkUnits is the uplink, from 1 to requiredUplinkUnits.
+	uplinkUnits       int32
+	hasMeasuredUplink bool
+	isOnline          bool
+	isSeenOnline      bool
 	// isStable is decided in hindsight, and isReportedStable by what a coordinator knows.
 	isStable, isReportedStable bool
 	exceededQuota              bool
@@ -70,6 +81,7 @@ type simulation struct {
 	// trueChanges and seenChanges are those of the current step.
 	trueChanges, seenChanges []change
 
+	router   readRouter
 	recorder recorder
 }
 
@@ -108,6 +120,9 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 		// The last sessions of a recorded trace end with its last probe round, which is not a departure.
 		start: convertDays(options.WarmupDays).Round(time.Hour), end: (source.Duration - time.Hour).Truncate(time.Hour),
 	}
+	if options.EndDay > 0 && options.EndDay <= int(s.end/day) {
+		s.end = time.Duration(options.EndDay) * day
+	}
 	if s.end-s.start < 2*time.Hour {
 		return nil, fmt.Errorf("warm-up days is %v; expected at least 3 hours less than the trace's %.2f days", options.WarmupDays, source.Duration.Hours()/24)
 	}
@@ -121,12 +136,15 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	}
 	s.finalVolumeCount, s.events = int(volumeCount), modified.ListEvents()
 	for _, p := range modified.Peers {
-		s.population.AddPeer(policy.PeerSpec{
-			TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP,
-			CapacityBytes: p.CapacityBytes, UplinkBytesPerSecond: p.UplinkBytesPerSecond,
-		})
-		s.peers = append(s.peers, peer{uplink: float64(max(p.UplinkBytesPerSecond, 1))})
+		s.population.AddPeer(convertPeer(&p))
+		state := peer{uplink: float64(max(p.UplinkBytesPerSecond, 1)), uplinkUnits: int32(min(max(p.UplinkBytesPerSecond/uplinkUnit, 1), requiredUplinkUnits))}
+		if count := len(p.Sessions); count > 0 && p.Sessions[count-1].End+minPermanentAbsence <= source.Duration {
+			state.leftAt = p.Sessions[count-1].End
+		}
+		state.idleRate = state.uplink
+		s.peers = append(s.peers, state)
 	}
+	s.router = readRouter{weights: make([]float64, len(s.peers)), demands: make([]float64, len(s.peers))}
 	if options.ShardCount == 0 {
 		s.options.ShardCount = min(max(s.memberCount/1000, 4), 32)
 	}
@@ -136,6 +154,22 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	s.recorder.ranking = s.rankPeers()
 	s.prepareOutageReports(outagePeerCount)
 	return s, nil
+}
+
+func convertPeer(p *trace.Peer) policy.PeerSpec {
+	return policy.PeerSpec{TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP, CapacityBytes: p.CapacityBytes}
+}
+
+// reportUplinks gives the policy the measurement of each online peer that has none yet. Peers declare no uplink limit.
+func (s *simulation) reportUplinks() {
+	for index := range s.peers {
+		if p := &s.peers[index]; p.isOnline && !p.hasMeasuredUplink {
+			spec := convertPeer(&s.trace.Peers[index])
+			spec.MeasuredUplinkBytesPerSecond = int64(math.Ceil(p.uplink * math.Exp(uplinkErrorSigma*s.random.NormFloat64())))
+			s.population.UpdatePeer(policy.PeerIndex(index), spec)
+			p.hasMeasuredUplink = true
+		}
+	}
 }
 
 // countMembers returns the largest number of peers that are between their first and last sessions at one time.
@@ -159,6 +193,9 @@ func countMembers(source *trace.Trace) (largest int) {
 func (s *simulation) runStep() {
 	s.now += s.options.Step
 	s.applyEvents()
+	if s.now%time.Hour == 0 {
+		s.reportUplinks()
+	}
 	if s.now <= s.start {
 		return
 	}
@@ -167,6 +204,7 @@ func (s *simulation) runStep() {
 	s.recordStep()
 	if s.now%time.Hour == 0 {
 		s.markStablePeers()
+		s.markReportedStablePeers()
 		s.sampleReads()
 		s.recordHour()
 	}
