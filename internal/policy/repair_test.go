@@ -153,6 +153,7 @@ func TestPlanRepairsPrefersSpreadThenPartialHolders(t *testing.T) {
 func TestPlanRepairsObeysBudgets(t *testing.T) {
 	population := newOnlinePopulation(defaultSettings, 40)
 	population.UpdatePeer(0, PeerSpec{UplinkBytesPerSecond: 1e6})
+	population.UpdatePeer(1, PeerSpec{MeasuredUplinkBytesPerSecond: maxUplink})
 	planner := NewPlanner(population, 1, 1)
 	volumes := slices.Repeat([]Volume{{Bytes: 256 << 20, Holders: listRange(0, 2)}}, 20)
 	transfers := planner.PlanRepairs(volumes)
@@ -212,8 +213,8 @@ func TestPlanRepairsWeighsLengthOfGap(t *testing.T) {
 		t.Errorf("got %v nine hours before the holders return; expected one transfer", transfers)
 	}
 	transfers, volume := planRepairs(21*day + 7*time.Hour + 50*time.Minute)
-	if len(transfers) != 0 || volume.WaitUntil <= population.now || volume.WaitUntil > population.now+longWait {
+	if len(transfers) != 0 || volume.WaitUntil <= population.now || volume.WaitUntil > population.now+10*time.Minute {
 		t.Errorf("got %v and a wait of %v ten minutes before the holders return; expected only a wait of up to %v",
-			transfers, volume.WaitUntil-population.now, longWait)
+			transfers, volume.WaitUntil-population.now, 10*time.Minute)
 	}
 }

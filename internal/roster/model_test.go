@@ -61,7 +61,7 @@ func TestDecodedPopulationEvolvesLikeTheOriginal(t *testing.T) {
 
 // heapimage detects a change of the model's layout, but not a change of what its fields mean.
 func TestModelVersionMatchesThePolicy(t *testing.T) {
-	const expectedVersion, expectedFingerprint = 1, "9d4a8bdd41f6a38c"
+	const expectedVersion, expectedFingerprint = 2, "1ffbba90bc1d660e"
 	population, digest := newModelPopulation(), sha256.New()
 	observeDays(population, 0, 20)
 	for index := range policy.PeerIndex(modelPeerCount) {
