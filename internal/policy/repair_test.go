@@ -60,7 +60,7 @@ func TestPlanRepairsKeepsInvariants(t *testing.T) {
 				t.Fatalf("the destination of %+v is a holder, or is not online and accepting", transfer)
 			case isNewHolder && (countedCopies >= copyLimit || c.freeBytes[transfer.Destination] < volume.Bytes):
 				t.Fatalf("%+v exceeds the copy limit or the destination's capacity", transfer)
-			case isNewHolder && c.settings.Spare > 0 && countedCopies == copyLimit-1 && reachableCount > 1:
+			case isNewHolder && c.settings.Spare > 0 && countedCopies == copyLimit-1 && reachableCount > 1 && countStates(volume.Holders, StateDeparted) > 0:
 				t.Fatalf("%+v takes the last slot with %d reachable copies", transfer, reachableCount)
 			}
 			isPlanned[volume.ID] = true

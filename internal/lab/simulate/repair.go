@@ -72,16 +72,21 @@ func (h *shard) completeTransfers() {
 		if t.remainingBytes > 0 {
 			return false
 		}
-		id := int32(t.plan.VolumeID)
-		h.finishTransfer(t)
-		h.linkHolder(id, t.plan.Destination)
-		h.recordCopyCount(id)
-		*t.cause += float64(t.plan.Bytes)
-		h.adjustOnlineCounts(t.plan.Destination, 1, id)
-		h.adjustReachableCount(id, 1)
-		h.totals.completedRepairs++
+		h.activateCopy(t)
 		return true
 	})
+}
+
+// activateCopy ends a transfer, and makes its online destination a holder.
+func (h *shard) activateCopy(t transfer) {
+	id := int32(t.plan.VolumeID)
+	h.finishTransfer(t)
+	h.linkHolder(id, t.plan.Destination)
+	h.recordCopyCount(id)
+	h.adjustOnlineCounts(t.plan.Destination, 1, id)
+	h.adjustReachableCount(id, 1)
+	*t.cause += float64(t.plan.Bytes) - t.remainingBytes
+	h.totals.completedRepairs++
 }
 
 func (h *shard) finishTransfer(t transfer) {
@@ -105,8 +110,16 @@ func (h *shard) cancelTransfers() {
 		}
 	}
 	h.transfers = slices.DeleteFunc(h.transfers, func(t transfer) bool {
-		if h.counters[t.plan.VolumeID].reachableCount < h.stopAt && peers[t.source].isSeenOnline && peers[t.plan.Destination].isSeenOnline {
+		destination := &peers[t.plan.Destination]
+		isUseful := h.counters[t.plan.VolumeID].reachableCount < h.stopAt && destination.isSeenOnline
+		if isUseful && peers[t.source].isSeenOnline {
 			return false
+		}
+		// A shard leader activates the files that were copied before the last source left. A simulated volume stands
+		// for a random one of its files.
+		if isUseful && destination.isOnline && h.random.Float64()*float64(t.plan.Bytes) > t.remainingBytes {
+			h.activateCopy(t)
+			return true
 		}
 		h.finishTransfer(t)
 		h.addLoad(t.plan.Destination, -1)

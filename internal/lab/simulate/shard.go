@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -58,6 +59,7 @@ type shard struct {
 	simulation *simulation
 	index      int
 	planner    *policy.Planner
+	random     *rand.Rand
 	settings   policy.Settings
 	// A volume enters the repair queue below startBelow reachable copies, and leaves it at stopAt.
 	startBelow, stopAt int16
@@ -88,6 +90,7 @@ func newShard(s *simulation, index int) *shard {
 	return &shard{
 		simulation: s, index: index, settings: s.options.Settings, startBelow: int16(startBelow), stopAt: int16(stopAt),
 		planner:       policy.NewPlanner(s.population, s.options.Seed*uint64(shardCount)+uint64(index), shardCount),
+		random:        rand.New(rand.NewPCG(s.options.Seed, uint64(index))),
 		volumesByPeer: make([][]int32, len(s.peers)), overLimitVolumes: map[int32]bool{}, integratedUntil: s.start,
 	}
 }
