@@ -60,3 +60,6 @@ func (s *search) computeCoveragePrice(profile *placementProfile, load int64) flo
 	ratio := min(s.computeCoverage(profile, load)/targetCoverage, 1)
 	return float64(coveragePrice * s.unservedShare * ratio * ratio)
 }
+
+// GetUplink returns the uplink that the policy assumes for the peer.
+func (p *Population) GetUplink(index PeerIndex) float64 { return p.peers[index].uplink }

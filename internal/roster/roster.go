@@ -4,6 +4,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -235,6 +236,7 @@ func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {
 	return policy.PeerSpec{
 		TimeZoneMinutes: int(spec.GetTimeZoneMinutes()), HasTimeZone: spec != nil && spec.TimeZoneMinutes != nil,
 		Network: spec.GetNetwork(), CapacityBytes: spec.GetQuotaBytes(), UplinkBytesPerSecond: spec.GetUplinkBytesPerSecond(),
+		MeasuredUplinkBytesPerSecond: spec.GetMeasuredUplinkBytesPerSecond(),
 	}
 }
 
@@ -256,7 +258,7 @@ func (r *Roster) refreshAll() {
 // refresh reads one peer's presence from the source. mayHaveVisited means that a whole connection may have been missed.
 func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	state, report := r.source.GetPeer(peerID)
-	peer, observed := r.putPeer(peerID, report.GetSpec()), policy.Unknown
+	peer, observed := r.putPeer(peerID, addMeasuredUplink(report, r.table.Find(peerID).Spec)), policy.Unknown
 	peer.Distrusted = r.distrustCounts[peerID] > 0
 	switch state {
 	case presence.Online:
@@ -274,6 +276,18 @@ func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	}
 	r.table.Population.Observe(peer.Index, observed, r.table.Now)
 	r.publish(peer)
+}
+
+// addMeasuredUplink returns the reported declaration with the latest measurement, so that the history records both.
+// A peer that reports no measurement, as after a restart, keeps the previous one.
+func addMeasuredUplink(report *wire.PeerPresence, previous *wire.PeerSpec) *wire.PeerSpec {
+	spec := report.GetSpec()
+	measured := cmp.Or(report.GetHealth().GetMeasuredUplinkBytesPerSecond(), previous.GetMeasuredUplinkBytesPerSecond())
+	if spec != nil && spec.MeasuredUplinkBytesPerSecond != measured {
+		spec = proto.CloneOf(spec)
+		spec.MeasuredUplinkBytesPerSecond = measured
+	}
+	return spec
 }
 
 // publish stores a row with its current state, and passes it to the subscribers if it changed.

@@ -136,10 +136,10 @@ func (m *maintenance) planDrop(volume *catalog.Volume, leaving *catalog.Holder) 
 // planVerification reads back only as many copies as are needed in addition to the verified ones, from the
 // holders with the fastest uplinks.
 func (m *maintenance) planVerification(volume *catalog.Volume, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
-	// After a failure the order stays random, so that a holder that declares a fast uplink cannot block the release.
+	// After a failure the order stays random, so that a holder that reports a fast uplink cannot block the release.
 	if progress.blocker == nil {
 		getUplink := func(holder remainingHolder) int64 {
-			return cmp.Or(holder.peer.Spec.GetUplinkBytesPerSecond(), math.MaxInt64)
+			return cmp.Or(holder.peer.Spec.GetMeasuredUplinkBytesPerSecond(), holder.peer.Spec.GetUplinkBytesPerSecond(), math.MaxInt64)
 		}
 		slices.SortStableFunc(holders, func(left, right remainingHolder) int { return cmp.Compare(getUplink(right), getUplink(left)) })
 	}
