@@ -213,7 +213,7 @@ func TestRepairKeepsProgressWhenLastSourceLeaves(t *testing.T) {
 
 func TestMassReturnVerifiesEachCopyOnce(t *testing.T) {
 	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
-		// Random audits, which also count as verified bytes, skip a file of this size.
+		// Random audits also count as verified bytes, but their chunks add up to far less than a file of this size.
 		const size, returnCount = 1 << 40, 6
 		file := s.uploadFiles(1, size)[0]
 		var expired []uint64
@@ -227,7 +227,7 @@ func TestMassReturnVerifiesEachCopyOnce(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		var verifiedBytes int64
 		s.withLock(func() { verifiedBytes = s.verifiedBytes })
-		if copies := s.listDiskCopies(file); len(copies) != 3 || verifiedBytes > returnCount*size {
+		if copies := s.listDiskCopies(file); len(copies) != 3 || verifiedBytes/size > returnCount {
 			s.t.Fatalf("copies are on %v after %d verifications; expected 3 copies after %d", copies, verifiedBytes/size, returnCount)
 		}
 	})

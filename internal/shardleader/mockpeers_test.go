@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/changeset"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -459,6 +460,8 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 			return isRead
 		})
 		switch destinationID := request.DestinationPeerId; {
+		case isRead && destinationID == 0 && request.SamplesChunk:
+			n.verifiedBytes += min(file.SealedSize, crypt.SealedChunkSize)
 		case isRead && destinationID == 0:
 			n.verifiedBytes += file.SealedSize
 		case isRead && n.appendFile(destinationID, request.VolumeId, request.Placement, file.Generation, request.Staged):
