@@ -82,7 +82,9 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 			readers.Go(func() {
 				lightOffered, lightTimely = l.offerReads(admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}), 0.1, duration, &readers)
 			})
+			sentBytes := -c.countReadBytes()
 			_, timely := l.offerReads(t.Context(), factor, duration, &readers)
+			t.Logf("the uplinks were %.2f used", float64(sentBytes+c.countReadBytes())/l.capacity/duration.Seconds())
 			l.offerReads(t.Context(), 0.5, 10*time.Second, &readers)
 			laterOffered, laterTimely := l.offerReads(t.Context(), 0.5, 10*time.Second, &readers)
 			readers.Wait()

@@ -97,11 +97,9 @@ type Fetcher struct {
 // Fetch passes every needed chunk to the sink, or fails with ErrUnavailable or ErrOverloaded.
 func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	t := newTransfer(f, target)
+	t.enterGate()
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {
 		target.OnCapacity(t.sumCapacity())
-	}
-	if err := t.passGate(ctx); err != nil {
-		return err
 	}
 	return t.run(ctx)
 }

@@ -27,9 +27,6 @@ const (
 	// The plan is revised after a quarter of the time since the last response, within these limits.
 	minPlanInterval = 10 * time.Millisecond
 	maxPlanInterval = 100 * time.Millisecond
-
-	// maxRequestDeadline lets a very large read advance on a saturated uplink, well within responseTimeout.
-	maxRequestDeadline = 30 * time.Second
 )
 
 var errNoResponse = errors.New("no response")
@@ -38,13 +35,15 @@ var errNoResponse = errors.New("no response")
 type transfer struct {
 	*Fetcher
 	Range
-	startedAt time.Time
+	// progressAt is when the last chunk arrived, or else startedAt.
+	startedAt, progressAt time.Time
 	// chunks[i] is the state of chunk Chunks.First+i.
 	chunks       []chunkState
 	missingCount int
 	holders      []holder
 	results      chan *request
-	isLate       bool
+	// isOverloaded is the gate's state at startedAt.
+	isOverloaded, isPreferred, wasStarved bool
 	// failure is the most informative error so far.
 	failure error
 }
@@ -93,8 +92,9 @@ type request struct {
 }
 
 func newTransfer(f *Fetcher, target Range) *transfer {
+	now := time.Now()
 	t := &transfer{
-		Fetcher: f, Range: target, startedAt: time.Now(), results: make(chan *request, 1),
+		Fetcher: f, Range: target, startedAt: now, progressAt: now, results: make(chan *request, 1),
 		chunks: make([]chunkState, target.Chunks.CountChunks()), holders: make([]holder, len(target.File.Holders)),
 	}
 	for index := target.Chunks.First; index < target.Chunks.End; index++ {
@@ -109,15 +109,6 @@ func newTransfer(f *Fetcher, target Range) *transfer {
 }
 
 func (t *transfer) getChunk(index int64) *chunkState { return &t.chunks[index-t.Chunks.First] }
-
-// getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.
-func (t *transfer) getTimeLeft(now time.Time) time.Duration {
-	timeLeft := min(t.Deadline.Sub(now), maxRequestDeadline)
-	if t.IsBulk || timeLeft < time.Millisecond {
-		return max(timeLeft, link.DeferredDeadline)
-	}
-	return timeLeft
-}
 
 func (t *transfer) getPriority(now time.Time) health.Priority {
 	if t.getTimeLeft(now) >= link.DeferredDeadline {
@@ -151,7 +142,7 @@ func (t *transfer) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
-		if err := t.checkDeadline(now); err != nil {
+		if err := t.checkStarvation(now); err != nil {
 			return err
 		}
 	}
@@ -220,7 +211,7 @@ func (t *transfer) finishRequest(finished *request) {
 		return
 	}
 	if err == nil {
-		err = t.acceptPayload(finished)
+		err = t.acceptPayload(now, finished)
 	}
 	t.cancelRequests(func(r *request) bool {
 		return r == finished || !slices.ContainsFunc(t.chunks[r.chunks.First-t.Chunks.First:r.chunks.End-t.Chunks.First], func(c chunkState) bool { return !c.isDone })
@@ -238,7 +229,7 @@ func (t *transfer) finishRequest(finished *request) {
 }
 
 // acceptPayload keeps every intact chunk of a response.
-func (t *transfer) acceptPayload(r *request) (err error) {
+func (t *transfer) acceptPayload(now time.Time, r *request) (err error) {
 	defer bufferpool.Put(r.payload)
 	t.earnHedgeBytes(r.message.Length)
 	for index, rest := r.chunks.First, r.payload; index < r.chunks.End; index++ {
@@ -252,7 +243,7 @@ func (t *transfer) acceptPayload(r *request) (err error) {
 			r.holder.peer.Penalize(corruptionPenalty)
 			continue
 		}
-		chunk.isDone, r.holder.failureCount = true, 0
+		chunk.isDone, r.holder.failureCount, t.progressAt = true, 0, now
 		t.missingCount--
 		t.Sink.FinishChunk(index)
 	}

@@ -33,7 +33,7 @@ const (
 	// maxDeadline prevents an overflow when Config.SizeScale is small.
 	maxDeadline = 365 * 24 * time.Hour
 	// A range of minBulkBytes in a file above MaxBufferedBytes is taken for one of a download's many parts.
-	minBulkBytes = 1 << 20
+	minBulkBytes = 4 << 20
 )
 
 // File is a located file that the caller has established to exist.
