@@ -74,25 +74,25 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 	runSimulation(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const duration = 20 * time.Second
 		l := newLinkLoad(t, c, g)
+		light := *l
 		l.addFiles(c, 400)
+		light.addFiles(c, 40)
 		for _, factor := range []float64{2, 5} {
 			var readers sync.WaitGroup
 			var lightOffered, lightTimely *atomic.Int64
 			l.offerReads(t.Context(), factor, 8*time.Second, &readers)
 			readers.Go(func() {
-				lightOffered, lightTimely = l.offerReads(admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}), 0.1, duration, &readers)
+				lightOffered, lightTimely = light.offerReads(admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}), 0.1, duration, &readers)
 			})
-			sentBytes := -c.countReadBytes()
 			_, timely := l.offerReads(t.Context(), factor, duration, &readers)
-			t.Logf("the uplinks were %.2f used", float64(sentBytes+c.countReadBytes())/l.capacity/duration.Seconds())
 			l.offerReads(t.Context(), 0.5, 10*time.Second, &readers)
 			laterOffered, laterTimely := l.offerReads(t.Context(), 0.5, 10*time.Second, &readers)
 			readers.Wait()
 			goodput := float64(timely.Load()+lightTimely.Load()) / l.capacity / duration.Seconds()
 			lightShare, laterShare := float64(lightTimely.Load())/float64(lightOffered.Load()), float64(laterTimely.Load())/float64(laterOffered.Load())
 			t.Logf("at %v times the capacity: goodput %.2f, a light client %.2f, 10 s later %.2f", factor, goodput, lightShare, laterShare)
-			if goodput < 0.85 || lightShare < 0.7 || laterShare < 0.97 {
-				t.Error("expected at least 0.85, 0.7 and 0.97")
+			if goodput < 0.85 || lightShare < 0.9 || laterShare < 0.97 {
+				t.Error("expected at least 0.85, 0.9 and 0.97")
 			}
 		}
 		time.Sleep(time.Minute)

@@ -27,7 +27,7 @@ type copyProver struct {
 
 // getStallTimeout allows for a peer that proves its copy by sending it.
 func (p *copyProver) getStallTimeout() time.Duration {
-	estimate := p.peer.EstimateRead(time.Now(), health.Urgent)
+	estimate := p.peer.EstimateRead(time.Now(), 0)
 	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, partWindow*wire.PartSize))
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -334,7 +333,7 @@ func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTa
 			if remaining == deficit {
 				continue
 			}
-			predicted := target.peer.EstimateRead(time.Now(), health.Urgent)
+			predicted := target.peer.EstimateRead(time.Now(), 0)
 			rank := []int64{1, int64(predicted.Tier), int64(remaining), int64(predicted.PredictTime(s.file.SealedSize))}
 			if target.hasCopy {
 				rank[0] = 0

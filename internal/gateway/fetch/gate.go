@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,19 +23,20 @@ const (
 	// A range is starved after waiting so long in the queues of holders that are alive.
 	urgentQueueTimeout       = 400 * time.Millisecond
 	bulkQueueTimeout         = 5 * time.Second
-	continuationQueueTimeout = maxRequestDeadline - 5*time.Second
+	continuationQueueTimeout = 15 * time.Second
 
-	// During an overload, the requests of every urgent range are due arrivalOrderDeadline after its start, and those of
-	// light clients and of players in progress preferenceTime earlier.
-	arrivalOrderDeadline = 4 * time.Second
-	preferenceTime       = time.Second
+	// During an overload, a range's requests have these deadlines, plus a random part of lotteryTime, until its first
+	// chunk arrives. In arrival order, the holders would mostly start the ranges that are about to be refused.
+	urgentEntryDeadline = 5 * time.Second
+	bulkEntryDeadline   = link.DeferredDeadline + continuationQueueTimeout
+	lotteryTime         = link.DeferredDeadline - urgentEntryDeadline
 
 	// maxRequestDeadline lets a very large read advance on a saturated uplink, well within responseTimeout.
 	maxRequestDeadline = 30 * time.Second
 )
 
 // gate detects an overload of the holders' uplinks. Deadline order would then give every range a part of the uplinks,
-// and finish few in time. So the ranges go in arrival order instead, and those that get no turn soon are refused
+// and finish few in time. So the ranges that have begun go first, and those that get no turn soon are refused
 // before they have cost a byte. The peers' queues decide, so gateways need no coordination.
 type gate struct {
 	mutex     sync.Mutex
@@ -53,23 +55,29 @@ func (g *gate) addPressure(now time.Time, delta float64) bool {
 }
 
 func (t *transfer) enterGate() {
-	t.isOverloaded = t.gate.addPressure(t.startedAt, 0)
-	t.isPreferred = t.IsContinuation || t.isOverloaded && t.gate.shares.AddDemand(t.ClientID, int64(t.missingCount))
+	if t.isOverloaded = t.gate.addPressure(t.startedAt, 0); !t.isOverloaded || t.gate.shares.AddDemand(t.ClientID, int64(t.missingCount)) {
+		return
+	}
+	switch {
+	case t.IsBulk && t.IsContinuation:
+		t.entryDeadline = bulkEntryDeadline
+	case t.IsBulk:
+		t.entryDeadline = bulkEntryDeadline + rand.N(lotteryTime)
+	case !t.IsContinuation:
+		t.entryDeadline = urgentEntryDeadline + rand.N(lotteryTime)
+	}
 }
 
 // getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.
 func (t *transfer) getTimeLeft(now time.Time) time.Duration {
-	dueAt, isDeferred := t.Deadline, t.IsBulk || !now.Before(t.Deadline)
-	if t.isOverloaded {
-		if dueAt = t.startedAt.Add(arrivalOrderDeadline); isDeferred {
-			dueAt = t.startedAt.Add(maxRequestDeadline)
-		}
-		if t.isPreferred {
-			dueAt = dueAt.Add(-preferenceTime)
-		}
+	if t.entryDeadline > 0 && !t.hasBegun {
+		return t.entryDeadline
 	}
-	timeLeft := min(max(dueAt.Sub(now), time.Millisecond), maxRequestDeadline)
-	if isDeferred {
+	timeLeft := min(t.Deadline.Sub(now), maxRequestDeadline)
+	if t.isOverloaded {
+		timeLeft = min(timeLeft, urgentEntryDeadline/2)
+	}
+	if t.IsBulk || timeLeft < time.Millisecond {
 		return max(timeLeft, link.DeferredDeadline)
 	}
 	return timeLeft
@@ -83,7 +91,7 @@ func (t *transfer) checkStarvation(now time.Time) error {
 	} else if t.IsBulk {
 		timeout = bulkQueueTimeout
 	}
-	if now.Sub(t.progressAt) < timeout || t.progressAt.After(t.startedAt) && now.Before(t.Deadline) {
+	if now.Sub(t.progressAt) < timeout || t.hasBegun && now.Before(t.Deadline) {
 		return nil
 	}
 	isStarved := slices.ContainsFunc(t.holders, func(h holder) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/readcost"
 )
 
@@ -23,7 +24,7 @@ const (
 	responseTimeout = time.Minute
 
 	// baseCostSeconds and costJitter make holders whose expected times differ by noise equal.
-	baseCostSeconds = 0.005
+	baseCostSeconds = 0.01
 	costJitter      = 0.1
 	// relayCostSeconds prices the dial or the second gateway, when the peer has no link to this one.
 	relayCostSeconds = 0.02
@@ -43,28 +44,29 @@ const (
 
 // refreshHolders updates each holder's estimate, and predicts when its pending requests end.
 func (t *transfer) refreshHolders(now time.Time) {
-	priority, damagedHolders, stallDelay := t.getPriority(now), t.File.DamagedHolders.Load(), urgentStallDelay
-	if priority == health.Deferred {
+	timeLeft, damagedHolders, stallDelay := t.getTimeLeft(now), t.File.DamagedHolders.Load(), urgentStallDelay
+	if timeLeft >= link.DeferredDeadline {
 		stallDelay = deferredStallDelay
 	}
 	for index := range t.holders {
 		h := &t.holders[index]
-		if h.Estimate = h.peer.EstimateRead(now, priority); damagedHolders&(1<<index) != 0 {
+		if h.Estimate = h.peer.EstimateRead(now, timeLeft); damagedHolders&(1<<index) != 0 {
 			h.Tier = max(h.Tier, health.TierSuspect)
 		} else if index >= t.File.RecordedCount {
 			h.Tier = max(h.Tier, health.TierUncertain)
 		}
-		h.isStalled, h.isExpired, h.delaySeconds, h.freeSeconds = false, false, 0, max(h.LatencySeconds, h.BacklogSeconds)
+		h.isStalled, h.isExpired, h.overdue, h.freeSeconds = false, false, 0, max(h.LatencySeconds, h.BacklogSeconds)
 		if len(h.requests) == 0 {
 			continue
 		}
-		oldest, newest := h.requests[0], h.requests[len(h.requests)-1]
-		overdue, silence := max(now.Sub(oldest.expectedAt), 0), h.peer.CheckSilence(now, oldest.read.StartedAt)
-		h.isExpired = silence > health.SilenceTimeout || overdue > responseTimeout
-		h.isStalled = h.isExpired || silence > h.peer.GetProbeDelay() || overdue > 2*oldest.expectedAt.Sub(oldest.read.StartedAt)+stallDelay
-		// A late response is expected to need as long again as it is late.
-		h.delaySeconds = 2 * overdue.Seconds()
-		h.freeSeconds = max(newest.expectedAt.Sub(now).Seconds()+h.delaySeconds, h.LatencySeconds+overdue.Seconds())
+		for _, r := range slices.Backward(h.requests) {
+			remaining, overdue := r.read.Predict(now, h.Rate)
+			r.remainingSeconds, h.overdue, h.freeSeconds = remaining.Seconds(), overdue, max(h.freeSeconds, remaining.Seconds())
+		}
+		oldest := h.requests[0]
+		silence, duration := h.peer.CheckSilence(now, oldest.read.StartedAt), health.ConvertSeconds(h.LatencySeconds+float64(oldest.message.Length)/h.Rate)
+		h.isExpired = silence > health.SilenceTimeout || h.overdue > responseTimeout
+		h.isStalled = h.isExpired || silence > h.peer.GetProbeDelay() || h.overdue > 2*duration+stallDelay
 	}
 }
 
@@ -95,18 +97,23 @@ func (t *transfer) selectHolder(now time.Time, length int64, isExcluded func(*ho
 		if best != nil && h.Tier > best.Tier || !h.isUsable(now) || isExcluded != nil && isExcluded(h) {
 			continue
 		}
-		cost := baseCostSeconds + h.freeSeconds + float64(length)/h.Rate
-		if t.File.StableHolders>>index&1 != 0 {
-			cost += min(readcost.ComputeStableCost(cost, h.BacklogSeconds)-cost, stablePenaltyShare*t.getTimeLeft(now).Seconds())
-		}
-		if cost *= 1 + costJitter*h.jitter; !h.IsLocal {
-			cost += relayCostSeconds
-		}
-		if best == nil || h.Tier < best.Tier || cost < bestCost {
+		if cost := t.computeCost(now, h, length); best == nil || h.Tier < best.Tier || cost < bestCost {
 			best, bestCost = h, cost
 		}
 	}
 	return best
+}
+
+// computeCost returns the expected seconds of a new request, plus the prices of using the holder.
+func (t *transfer) computeCost(now time.Time, h *holder, length int64) float64 {
+	cost := baseCostSeconds + h.freeSeconds + float64(length)/h.Rate
+	if t.File.StableHolders>>h.index&1 != 0 {
+		cost += min(readcost.ComputeStableCost(cost, h.BacklogSeconds)-cost, stablePenaltyShare*t.getTimeLeft(now).Seconds())
+	}
+	if cost *= 1 + costJitter*h.jitter; !h.IsLocal {
+		cost += relayCostSeconds
+	}
+	return cost - baseCostSeconds
 }
 
 // planRequests starts the requests that are due. It returns false if no holder can still deliver some chunk.
@@ -203,7 +210,7 @@ func (t *transfer) assignOpenChunks(now time.Time, openCount int) {
 // hedgeLateChunks requests chunks again from the holders that are expected to deliver them sooner.
 func (t *transfer) hedgeLateChunks(now time.Time) {
 	minGainSeconds, isAtRisk := minDeferredGainSeconds, false
-	if t.getPriority(now) == health.Urgent {
+	if t.getTimeLeft(now) < link.DeferredDeadline {
 		minGainSeconds, isAtRisk = minUrgentGainSeconds, 2*now.Sub(t.startedAt) > t.Deadline.Sub(now)
 	}
 	for holderIndex := range t.holders {
@@ -220,8 +227,8 @@ func (t *transfer) hedgeLateChunks(now time.Time) {
 					continue
 				}
 				// From a third of the time on, a late chunk gets a second request whatever the estimates say.
-				isNeeded := isAtRisk && slow.delaySeconds > 0 && chunk.coverCount == 1 && len(h.requests) == 0
-				if (isNeeded || t.predictChunk(now, index)-h.freeSeconds-float64(length)/h.Rate > minGainSeconds) && t.trySpendHedgeBytes(length) {
+				isNeeded := isAtRisk && slow.overdue > 0 && chunk.coverCount == 1 && len(h.requests) == 0
+				if (isNeeded || t.predictChunk(index)-t.computeCost(now, h, length) > minGainSeconds) && t.trySpendHedgeBytes(length) {
 					t.Metrics.LatencyHedges.Inc()
 					t.startRequest(now, h, chunks)
 				}
@@ -231,12 +238,12 @@ func (t *transfer) hedgeLateChunks(now time.Time) {
 }
 
 // predictChunk returns the seconds until the first pending request for a chunk is expected to end.
-func (t *transfer) predictChunk(now time.Time, chunkIndex int64) float64 {
+func (t *transfer) predictChunk(chunkIndex int64) float64 {
 	seconds := responseTimeout.Seconds()
 	for index := range t.holders {
 		for _, r := range t.holders[index].requests {
 			if r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End {
-				seconds = min(seconds, r.expectedAt.Sub(now).Seconds()+r.holder.delaySeconds)
+				seconds = min(seconds, r.remainingSeconds)
 			}
 		}
 	}

@@ -43,7 +43,9 @@ type transfer struct {
 	holders      []holder
 	results      chan *request
 	// isOverloaded is the gate's state at startedAt.
-	isOverloaded, isPreferred, wasStarved bool
+	isOverloaded, hasBegun, wasStarved bool
+	// entryDeadline, if not 0, is that of the requests before the first chunk.
+	entryDeadline time.Duration
 	// failure is the most informative error so far.
 	failure error
 }
@@ -72,20 +74,21 @@ type holder struct {
 
 	// refreshHolders and planRequests set the remaining fields.
 	isStalled, isExpired bool
-	// delaySeconds is added to the expected times of requests.
-	delaySeconds float64
+	// overdue is for how long the oldest request has been late.
+	overdue time.Duration
 	// freeSeconds is the time from now after which the next chunk's transfer would start.
 	freeSeconds float64
 }
 
 // request asks one holder for consecutive chunks.
 type request struct {
-	holder     *holder
-	chunks     crypt.ChunkRange
-	message    wire.ReadRequest
-	read       health.Read
-	expectedAt time.Time
-	cancel     context.CancelFunc
+	holder  *holder
+	chunks  crypt.ChunkRange
+	message wire.ReadRequest
+	read    health.Read
+	// remainingSeconds is the expected time until the response.
+	remainingSeconds float64
+	cancel           context.CancelFunc
 	// sendRequest sets payload and err before the request goes to transfer.results.
 	payload []byte
 	err     error
@@ -109,13 +112,6 @@ func newTransfer(f *Fetcher, target Range) *transfer {
 }
 
 func (t *transfer) getChunk(index int64) *chunkState { return &t.chunks[index-t.Chunks.First] }
-
-func (t *transfer) getPriority(now time.Time) health.Priority {
-	if t.getTimeLeft(now) >= link.DeferredDeadline {
-		return health.Deferred
-	}
-	return health.Urgent
-}
 
 // run requires a preceding refreshHolders.
 func (t *transfer) run(ctx context.Context) error {
@@ -152,18 +148,19 @@ func (t *transfer) run(ctx context.Context) error {
 // startRequest adds the chunks to the holder's freeSeconds.
 func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRange) {
 	ctx, cancel := context.WithCancel(context.Background())
+	timeLeft := t.getTimeLeft(now)
 	r := &request{holder: h, chunks: chunks, cancel: cancel, message: wire.ReadRequest{
 		VolumeId: t.File.VolumeID, FileId: t.File.ID[:], Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(t.File.Size),
-		DeadlineMs: int32(t.getTimeLeft(now).Milliseconds()),
+		DeadlineMs: int32(timeLeft.Milliseconds()),
 	}}
 	h.freeSeconds += float64(r.message.Length) / h.Rate
-	expectedAt := now.Add(health.ConvertSeconds(h.freeSeconds - h.delaySeconds))
-	r.read, r.expectedAt, h.requests = h.peer.BeginRead(now, r.message.Length, t.getPriority(now)), expectedAt, append(h.requests, r)
+	r.remainingSeconds, h.requests = h.freeSeconds, append(h.requests, r)
+	h.peer.BeginRead(&r.read, now, r.message.Length, timeLeft, &h.Estimate)
 	for index := chunks.First; index < chunks.End; index++ {
 		t.getChunk(index).coverCount++
 	}
 	t.StartGoroutine(func() {
-		t.sendRequest(ctx, r, expectedAt)
+		t.sendRequest(ctx, r)
 		select {
 		case t.results <- r:
 		case <-ctx.Done():
@@ -171,7 +168,7 @@ func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRang
 	})
 }
 
-func (f *Fetcher) sendRequest(ctx context.Context, r *request, expectedAt time.Time) {
+func (f *Fetcher) sendRequest(ctx context.Context, r *request) {
 	peer := r.holder.peer
 	var response *wire.ReadResponse
 	response, r.payload, r.err = wire.Read.CallWithPayload(ctx, f.Peers.RouteData(peer.ID), &r.message, nil)
@@ -182,10 +179,10 @@ func (f *Fetcher) sendRequest(ctx context.Context, r *request, expectedAt time.T
 		r.read.Finish(now, response)
 	case ctx.Err() != nil:
 		f.Metrics.Cancellations.Inc()
-		r.read.Abandon(now, now.Sub(expectedAt))
+		r.read.Abandon(now)
 	default:
 		f.Metrics.Failures.Inc()
-		r.read.Abandon(now, 0)
+		r.read.Abandon(now)
 		if peer.RecordResult(now, r.err); link.GetCode(r.err) != link.CodeNotFound {
 			peer.Penalize(failurePenalty)
 		}
@@ -216,13 +213,6 @@ func (t *transfer) finishRequest(finished *request) {
 	t.cancelRequests(func(r *request) bool {
 		return r == finished || !slices.ContainsFunc(t.chunks[r.chunks.First-t.Chunks.First:r.chunks.End-t.Chunks.First], func(c chunkState) bool { return !c.isDone })
 	})
-	// The holder's other requests follow this one.
-	expectedAt := now
-	for _, r := range h.requests {
-		expectedAt = expectedAt.Add(max(r.read.StartedAt.Add(health.ConvertSeconds(h.LatencySeconds)).Sub(expectedAt), 0))
-		expectedAt = expectedAt.Add(health.ConvertSeconds(float64(r.message.Length) / h.Rate))
-		r.expectedAt = expectedAt
-	}
 	if err != nil {
 		t.recordFailure(now, finished, err)
 	}
@@ -243,7 +233,7 @@ func (t *transfer) acceptPayload(now time.Time, r *request) (err error) {
 			r.holder.peer.Penalize(corruptionPenalty)
 			continue
 		}
-		chunk.isDone, r.holder.failureCount, t.progressAt = true, 0, now
+		chunk.isDone, r.holder.failureCount, t.hasBegun, t.progressAt = true, 0, true, now
 		t.missingCount--
 		t.Sink.FinishChunk(index)
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
-	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -38,15 +38,6 @@ const (
 	TierOffline
 )
 
-// Priority selects the load that a request has to wait for.
-type Priority uint8
-
-// A deferred request waits for all others, and an urgent one only for urgent ones.
-const (
-	Urgent Priority = iota
-	Deferred
-)
-
 // rateMeter averages the speed of transfers.
 type rateMeter struct {
 	bytes, seconds float64
@@ -72,10 +63,12 @@ type readState struct {
 	meter          rateMeter
 	latencySeconds float64
 	finishedAt     time.Time
-	// outstandingBytes are this gateway's requests, and queuedBytes what the peer reported at reportedAt.
-	outstandingBytes, queuedBytes [Deferred + 1]int64
-	reportedAt                    time.Time
-	count, bytes                  int64
+	// pending are this gateway's requests in deadline order, in which the peer sends them.
+	pending []*Read
+	// At reportedAt the peer had queuedBytes for other gateways, of which deferredBytes yield to urgent requests.
+	queuedBytes, deferredBytes int64
+	reportedAt                 time.Time
+	count, bytes               int64
 }
 
 // Estimate describes a peer at one instant.
@@ -85,8 +78,8 @@ type Estimate struct {
 	// Rate is what this gateway has recently obtained, and Capacity what the idle uplink gives, in bytes per second.
 	Rate, Capacity float64
 	LatencySeconds float64
-	// BacklogSeconds is the work before a new request. QueueSeconds is the work that the peer last reported.
-	BacklogSeconds, QueueSeconds float64
+	// BacklogSeconds is the work before a new request, and foreignSeconds the part that other gateways requested.
+	BacklogSeconds, foreignSeconds float64
 }
 
 // PredictTime returns the time until length bytes have arrived.
@@ -106,8 +99,8 @@ func (p *Peer) getSampleLifetime() time.Duration {
 	return capacitySampleLifetime
 }
 
-// EstimateRead predicts a request of the given priority.
-func (p *Peer) EstimateRead(now time.Time, priority Priority) Estimate {
+// EstimateRead predicts a request that is due in timeLeft.
+func (p *Peer) EstimateRead(now time.Time, timeLeft time.Duration) Estimate {
 	p.mutex.Lock()
 	p.refreshPresence(now)
 	reads, state, isPenalized := &p.reads, p.presence.state, now.Before(p.penalizedUntil)
@@ -116,10 +109,18 @@ func (p *Peer) EstimateRead(now time.Time, priority Priority) Estimate {
 		e.LatencySeconds = p.table.GetTailLatency().Seconds() / 2
 	}
 	if age := now.Sub(reads.reportedAt); age < queueReportLifetime {
-		e.QueueSeconds = min(float64(reads.queuedBytes[priority])/e.Capacity, maxQueueSeconds)
-		e.BacklogSeconds = e.QueueSeconds - age.Seconds()
+		queuedBytes := reads.queuedBytes
+		if timeLeft < link.DeferredDeadline {
+			queuedBytes -= reads.deferredBytes
+		}
+		e.foreignSeconds = max(min(float64(queuedBytes)/e.Capacity, maxQueueSeconds)-age.Seconds(), 0)
 	}
-	e.BacklogSeconds = max(e.BacklogSeconds, float64(reads.outstandingBytes[priority])/e.Rate)
+	if e.BacklogSeconds = e.foreignSeconds; len(reads.pending) > 0 {
+		if earlier := reads.pending[:reads.countDueBy(now.Add(timeLeft))]; len(earlier) > 0 {
+			remaining, _ := predictLast(now, earlier, e.Rate)
+			e.BacklogSeconds = max(e.BacklogSeconds, remaining.Seconds())
+		}
+	}
 	p.mutex.Unlock()
 
 	switch isSilent := p.getSilence(now) > p.table.getProbeDelay(); {
@@ -135,80 +136,6 @@ func (p *Peer) EstimateRead(now time.Time, priority Priority) Estimate {
 		e.Tier = TierUncertain
 	}
 	return e
-}
-
-// Read is a request in progress.
-type Read struct {
-	StartedAt time.Time
-	peer      *Peer
-	length    int64
-	priority  Priority
-	// wasIdle means that no other request of this gateway preceded it.
-	wasIdle bool
-}
-
-// BeginRead adds a request to the peer's load. Finish or Abandon must follow.
-func (p *Peer) BeginRead(now time.Time, length int64, priority Priority) Read {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	read := Read{now, p, length, priority, p.reads.outstandingBytes[priority] == 0}
-	read.addLoad(length)
-	return read
-}
-
-func (r *Read) addLoad(delta int64) {
-	for priority := r.priority; priority <= Deferred; priority++ {
-		r.peer.reads.outstandingBytes[priority] += delta
-	}
-}
-
-// Finish records a response.
-func (r *Read) Finish(now time.Time, response *wire.ReadResponse) {
-	p, reads := r.peer, &r.peer.reads
-	p.RecordQueue(now, response)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	r.addLoad(-r.length)
-	elapsedSeconds := now.Sub(r.StartedAt).Seconds()
-	if waitSeconds := max(elapsedSeconds-float64(r.length)/p.getReadRate(now), 0); !r.wasIdle {
-		transferSeconds := min(now.Sub(reads.finishedAt).Seconds(), max(elapsedSeconds-reads.latencySeconds, elapsedSeconds/2))
-		reads.meter.addSample(now, p.getSampleLifetime(), float64(r.length), max(transferSeconds, 0))
-	} else {
-		p.table.fetchTail.AddSample(ConvertSeconds(waitSeconds))
-		latencySeconds := min(waitSeconds, maxLatencySeconds)
-		if reads.latencySeconds += latencyWeight * (latencySeconds - reads.latencySeconds); reads.count == 0 {
-			reads.latencySeconds = latencySeconds
-		}
-		if waitSeconds == 0 || waitSeconds > maxLatencySeconds {
-			reads.meter.addSample(now, p.getSampleLifetime(), float64(r.length), elapsedSeconds-latencySeconds)
-		}
-	}
-	reads.finishedAt, reads.count, reads.bytes = now, reads.count+1, reads.bytes+r.length
-}
-
-// Abandon records a request that failed or was cancelled. overdue is for how long it had been late, if at all.
-func (r *Read) Abandon(now time.Time, overdue time.Duration) {
-	p := r.peer
-	p.mutex.Lock()
-	r.addLoad(-r.length)
-	if overdue > 0 {
-		p.reads.meter.addSample(now, p.getSampleLifetime(), 0, max(min(overdue, now.Sub(p.reads.meter.sampledAt)), 0).Seconds())
-	}
-	p.mutex.Unlock()
-	if overdue > p.table.GetTailLatency() {
-		// The probe marks a vanished peer before further reads choose it.
-		p.probeIfQuiet(now)
-	}
-}
-
-// RecordQueue records the queue that the peer reported in a response.
-func (p *Peer) RecordQueue(now time.Time, response *wire.ReadResponse) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	queuedBytes := max(response.QueuedBytes, 0)
-	p.reads.queuedBytes = [...]int64{Urgent: max(queuedBytes-max(response.DeferredBytes, 0), 0), Deferred: queuedBytes}
-	p.reads.reportedAt, p.answeredAt = now, now
-	p.silentSince.Store(nil)
 }
 
 // ConvertSeconds returns seconds as a duration.
