@@ -123,7 +123,7 @@ func (p *Peer) EstimateRead(now time.Time, timeLeft time.Duration) Estimate {
 	}
 	p.mutex.Unlock()
 
-	switch isSilent := p.getSilence(now) > p.table.getProbeDelay(); {
+	switch isSilent := p.getSilence(now) > p.GetProbeDelay(); {
 	case state == presence.Offline:
 		e.Tier = TierOffline
 	case isSilent:

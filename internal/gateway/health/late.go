@@ -32,7 +32,7 @@ func (t *Table) ListLatePeers(now time.Time) (peerIDs []uint64) {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.peers, func(_ uint64, peer *Peer) bool {
 		silence, isBacklogged := peer.getSilence(now), peer.isBacklogged(now)
-		if (isBacklogged || silence > t.getProbeDelay()) && len(peerIDs) < maxLatePeers {
+		if (isBacklogged || silence > peer.GetProbeDelay()) && len(peerIDs) < maxLatePeers {
 			peerIDs = append(peerIDs, peer.ID)
 		}
 		return !isBacklogged && (silence == 0 || silence > probeTimeout+reprobeInterval) || peer.isOffline()

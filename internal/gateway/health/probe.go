@@ -52,12 +52,15 @@ func (p *Peer) Penalize(duration time.Duration) {
 }
 
 // GetProbeDelay returns the silence after which the peer is probed, which is also its time to answer.
-func (p *Peer) GetProbeDelay() time.Duration { return p.table.getProbeDelay() }
+// It grows when fetches and probes are both slow, so that an overloaded gateway does not take every peer for stalled.
+func (p *Peer) GetProbeDelay() time.Duration {
+	return max(2*min(p.table.fetchTail.GetLatency(), p.table.probeTail.GetLatency()), time.Duration(p.latency.Load())*3/2, minProbeDelay)
+}
 
 // CheckSilence probes the peer if a call that began at startedAt has heard nothing from it for the probe delay.
 // It returns for how long probes have gone unanswered during that call.
 func (p *Peer) CheckSilence(now, startedAt time.Time) time.Duration {
-	if now.Sub(startedAt) >= p.table.getProbeDelay() {
+	if now.Sub(startedAt) >= p.GetProbeDelay() {
 		p.probeIfQuiet(now)
 	}
 	return min(p.getSilence(now), now.Sub(startedAt))
@@ -82,7 +85,7 @@ func (p *Peer) getQuietTime(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.refreshPresence(now)
-	return max(p.table.getProbeDelay(), ConvertSeconds(link.QuietBytes/cmp.Or(p.presence.capacity, defaultBytesPerSecond)))
+	return max(p.GetProbeDelay(), ConvertSeconds(link.QuietBytes/cmp.Or(p.presence.capacity, defaultBytesPerSecond)))
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
@@ -113,7 +116,7 @@ func (p *Peer) probeIfQuiet(now time.Time) {
 		_, err := wire.Locate.Call(ctx, config.Peers.RouteData(p.ID), &wire.LocateRequest{})
 		p.RecordResult(time.Now(), err)
 		// A much later answer comes from a peer that was paused, and says nothing about round trips.
-		if roundTrip := time.Since(now); err == nil && roundTrip < maxProbeSampleFactor*p.table.getProbeDelay() {
+		if roundTrip := time.Since(now); err == nil && roundTrip < maxProbeSampleFactor*p.GetProbeDelay() {
 			p.table.probeTail.AddSample(roundTrip)
 		}
 		p.mutex.Lock()

@@ -104,6 +104,7 @@ func (r *Read) addSamples(now time.Time) {
 	if reads.latencySeconds += latencyWeight * (latencySeconds - reads.latencySeconds); reads.count == 0 {
 		reads.latencySeconds = latencySeconds
 	}
+	p.latency.Store(int64(ConvertSeconds(reads.latencySeconds)))
 	if waitSeconds == 0 || waitSeconds > maxLatencySeconds {
 		reads.meter.addSample(now, p.getSampleLifetime(), float64(r.length), elapsedSeconds-latencySeconds)
 	}

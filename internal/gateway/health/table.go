@@ -74,12 +74,6 @@ func (t *Table) GetPeer(peerID uint64) *Peer {
 // GetTailLatency returns the 95th percentile of the time that fetches take beyond their transfer time.
 func (t *Table) GetTailLatency() time.Duration { return t.fetchTail.GetLatency() }
 
-// getProbeDelay grows when fetches and probes are both slow, so that an overloaded gateway does not take every peer
-// for stalled. Saturated uplinks slow only the fetches, and leave it short.
-func (t *Table) getProbeDelay() time.Duration {
-	return max(2*min(t.fetchTail.GetLatency(), t.probeTail.GetLatency()), minProbeDelay)
-}
-
 // GetPeerReads returns what each peer has served to this gateway's reads.
 func (t *Table) GetPeerReads(context.Context, *wire.Empty) (*wire.PeerReads, error) {
 	reads := &wire.PeerReads{}
@@ -114,6 +108,8 @@ type Peer struct {
 	table *Table
 	// silentSince is the time of the first probe or failure that no answer has followed; nil if there is none.
 	silentSince atomic.Pointer[time.Time]
+	// latency is reads.latencySeconds in nanoseconds.
+	latency     atomic.Int64
 	writeWindow *semaphore.Weighted
 
 	// mutex guards the remaining fields, and the changes of silentSince.
