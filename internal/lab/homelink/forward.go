@@ -1,31 +1,20 @@
 package homelink
 
 import (
-	"encoding/binary"
 	"io"
-	"math/bits"
 	"sync"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
-const (
-	// offloadHeaderBytes is the size of struct virtio_net_hdr, which precedes each packet.
-	offloadHeaderBytes = 10
-	maxPacketBytes     = offloadHeaderBytes + 1<<16
-)
-
-var (
-	clockOrigin = time.Now()
-	// packetPools holds buffers by the binary logarithm of their size.
-	packetPools [18]sync.Pool
-)
+var clockOrigin = time.Now()
 
 func readClock() time.Duration { return time.Since(clockOrigin) }
 
 type packet struct {
-	buffer            *[]byte
-	length, wireBytes int
-	arrival           time.Duration
+	burst   *burst
+	arrival time.Duration
 }
 
 // forwarder applies a queue to the packets of one direction.
@@ -35,49 +24,38 @@ type forwarder struct {
 	pending []packet
 }
 
-// measurePacket returns the IP bytes and the segments that a packet with its offload header becomes on the wire.
-func measurePacket(data []byte) (wireBytes, segmentCount int) {
-	const minHeaderBytes, tcpDataOffset = 20, 12
-	if len(data) < offloadHeaderBytes+minHeaderBytes {
-		return minHeaderBytes, 1
-	}
-	segmentBytes, ip := int(binary.NativeEndian.Uint16(data[4:])), data[offloadHeaderBytes:]
-	headerBytes := 4 * int(ip[0]&0xf)
-	if segmentBytes == 0 || len(ip) < headerBytes+minHeaderBytes {
-		return len(ip), 1
-	}
-	headerBytes += 4 * int(ip[headerBytes+tcpDataOffset]>>4)
-	segmentCount = max(1, (len(ip)-headerBytes+segmentBytes-1)/segmentBytes)
-	return len(ip) + (segmentCount-1)*headerBytes, segmentCount
-}
-
 // forwardPackets returns when source is closed.
 func (f *forwarder) forwardPackets(source io.Reader, destination io.Writer) {
 	wake := make(chan struct{}, 1)
 	defer close(wake)
 	go f.deliverPackets(wake, destination)
-	data := make([]byte, maxPacketBytes)
+	data := make([]byte, maxBurstBytes)
 	for {
 		length, err := source.Read(data)
 		if err != nil {
 			return
 		}
-		sizeClass := bits.Len(uint(length))
-		buffer, _ := packetPools[sizeClass].Get().(*[]byte)
-		if buffer == nil {
-			buffer = new(make([]byte, 1<<sizeClass))
+		f.enqueueBurst(readClock(), data[:length])
+		syncutil.Notify(wake)
+	}
+}
+
+// enqueueBurst queues the runs of segments between the lost ones, which also take their transmission time.
+func (f *forwarder) enqueueBurst(now time.Duration, whole burst) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for start, count := 0, whole.countSegments(); start < count; {
+		end := start + f.queue.drawFirstLoss(count-start)
+		if end > start {
+			if arrival, isAccepted := f.queue.enqueue(now, whole.countWireBytes(start, end)); isAccepted {
+				f.pending = append(f.pending, packet{whole.copySegments(start, end), arrival})
+			}
 		}
-		copy(*buffer, data[:length])
-		wireBytes, segmentCount := measurePacket(data[:length])
-		f.mutex.Lock()
-		if arrival, isAccepted := f.queue.enqueue(readClock(), wireBytes, segmentCount); isAccepted {
-			f.pending = append(f.pending, packet{buffer, length, wireBytes, arrival})
+		if end < count {
+			f.queue.enqueue(now, whole.countWireBytes(end, end+1))
+			f.queue.traffic.LostCount++
 		}
-		f.mutex.Unlock()
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+		start = end + 1
 	}
 }
 
@@ -92,10 +70,11 @@ func (f *forwarder) deliverPackets(wake <-chan struct{}, destination io.Writer) 
 				// All links wake at whole milliseconds, which bounds the number of wake-ups.
 				time.Sleep(p.arrival.Truncate(time.Millisecond) + time.Millisecond - now)
 			}
-			_, _ = destination.Write((*p.buffer)[:p.length]) // A failed write is a lost packet.
-			packetPools[bits.Len(uint(p.length))].Put(p.buffer)
+			_, _ = destination.Write(*p.burst) // A failed write is a lost packet.
+			wireBytes := p.burst.countWireBytes(0, p.burst.countSegments())
+			p.burst.release()
 			f.mutex.Lock()
-			f.queue.traffic.DeliveredBytes += int64(p.wireBytes)
+			f.queue.traffic.DeliveredBytes += int64(wireBytes)
 			f.mutex.Unlock()
 		}
 		clear(batch)

@@ -24,13 +24,15 @@ const (
 type Link struct {
 	UplinkBytesPerSecond, DownlinkBytesPerSecond int64
 	RoundTrip                                    time.Duration
-	// LossRate is the probability that a segment is lost, in each direction. The rest of its burst is lost with it.
+	// LossRate is the probability that a segment is lost, in each direction.
 	LossRate float64
+	// HasIdealDownlink removes the downlink's rate limit and loss, and lets new connections receive 64 KB packets.
+	HasIdealDownlink bool
 }
 
 // NewLink returns a link whose downlink is 8 times its uplink.
 func NewLink(uplinkBytesPerSecond int64, roundTrip time.Duration, lossRate float64) Link {
-	return Link{uplinkBytesPerSecond, downlinkFactor * uplinkBytesPerSecond, roundTrip, lossRate}
+	return Link{UplinkBytesPerSecond: uplinkBytesPerSecond, DownlinkBytesPerSecond: downlinkFactor * uplinkBytesPerSecond, RoundTrip: roundTrip, LossRate: lossRate}
 }
 
 // RemoveLimits returns the link without rate limits and loss. It keeps the round trip, because TCP remembers the minimum.
@@ -93,7 +95,7 @@ type queue struct {
 }
 
 // enqueue returns when a burst reaches the other end, or false when it is dropped.
-func (q *queue) enqueue(now time.Duration, wireBytes, segmentCount int) (time.Duration, bool) {
+func (q *queue) enqueue(now time.Duration, wireBytes int) (time.Duration, bool) {
 	q.recordDelays(now)
 	if q.emptyAt-now > ModemQueue {
 		q.traffic.OverflowCount++
@@ -103,11 +105,15 @@ func (q *queue) enqueue(now time.Duration, wireBytes, segmentCount int) (time.Du
 	if q.bytesPerSecond > 0 {
 		q.emptyAt += time.Duration(int64(wireBytes) * int64(time.Second) / q.bytesPerSecond)
 	}
-	if q.lossRate > 0 && q.random.Float64() >= math.Pow(1-q.lossRate, float64(segmentCount)) {
-		q.traffic.LostCount++
-		return 0, false
-	}
 	return q.emptyAt + q.delay, true
+}
+
+// drawFirstLoss returns the index of the first of segmentCount segments that is lost, or segmentCount.
+func (q *queue) drawFirstLoss(segmentCount int) int {
+	if q.lossRate == 0 {
+		return segmentCount
+	}
+	return int(min(q.random.ExpFloat64()/-math.Log1p(-q.lossRate), float64(segmentCount)))
 }
 
 // recordDelays accounts for the time since the last arrival, during which the queueing delay fell linearly.

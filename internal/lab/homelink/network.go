@@ -30,6 +30,7 @@ type Network struct {
 type Home struct {
 	namespace, homeDevice, hostDevice *os.File
 	address                           net.IP
+	deviceIndex                       int
 	uplink, downlink                  forwarder
 }
 
@@ -52,10 +53,11 @@ func (n *Network) AddHome(link Link) (*Home, error) {
 	home := &Home{address: binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(net.ParseIP(HostAddress).To4())+1+uint32(index))}
 	home.uplink.queue.random = rand.New(rand.NewPCG(n.seed, uint64(2*index)))
 	home.downlink.queue.random = rand.New(rand.NewPCG(n.seed, uint64(2*index+1)))
-	if err := home.SetLink(link); err != nil {
-		return nil, err
+	err := home.createDevices(fmt.Sprint("home", index))
+	if err == nil {
+		err = home.SetLink(link)
 	}
-	if err := home.createDevices(fmt.Sprint("home", index)); err != nil {
+	if err != nil {
 		home.closeFiles()
 		return nil, fmt.Errorf("create home %d: %w", index, err)
 	}
@@ -94,8 +96,11 @@ func (h *Home) SetLink(link Link) error {
 		return err
 	}
 	h.uplink.setConditions(link.UplinkBytesPerSecond, link)
+	if link.HasIdealDownlink {
+		link = Link{RoundTrip: link.RoundTrip, HasIdealDownlink: true}
+	}
 	h.downlink.setConditions(link.DownlinkBytesPerSecond, link)
-	return nil
+	return h.setDefaultRoute(link.HasIdealDownlink)
 }
 
 // TakeStatistics describes the link since the last call, or since its creation.

@@ -1,6 +1,7 @@
 package homelink
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/content"
 )
 
 var errIsolation error
@@ -39,16 +42,8 @@ func TestUploadUsesCubicAndCannotExceedTheLink(t *testing.T) {
 	const size = 500_000
 	link := NewLink(1_000_000, 40*time.Millisecond, 0)
 	home := createHome(t, link)
-	listener, err := net.Listen("tcp", HostAddress+":0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
 	start := time.Now()
-	var sender net.Conn
-	if err := home.Run(func() (err error) { sender, err = net.Dial("tcp", listener.Addr().String()); return err }); err != nil {
-		t.Fatal(err)
-	}
+	sender, receiver := connectToHost(t, home)
 	raw, _ := sender.(*net.TCPConn).SyscallConn()
 	_ = raw.Control(func(descriptor uintptr) {
 		if name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "cubic" {
@@ -59,11 +54,6 @@ func TestUploadUsesCubicAndCannotExceedTheLink(t *testing.T) {
 		_, _ = sender.Write(make([]byte, size))
 		sender.Close()
 	}()
-	receiver, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer receiver.Close()
 	if count, err := io.Copy(io.Discard, receiver); count != size {
 		t.Fatalf("received %d bytes, %v; expected %d", count, err, size)
 	}
@@ -71,7 +61,6 @@ func TestUploadUsesCubicAndCannotExceedTheLink(t *testing.T) {
 		t.Errorf("the upload took %v; expected at least %v", elapsed, minimum)
 	}
 	uplink := home.TakeStatistics().Uplink
-	t.Log(time.Since(start), uplink.DeliveredBytes, uplink.GetDelayQuantile(0.95))
 	if uplink.DeliveredBytes < size*102/100 {
 		t.Errorf("delivered bytes is %d; expected %d and the headers of 1500-byte packets", uplink.DeliveredBytes, size)
 	}
@@ -84,4 +73,39 @@ func TestCommandRunsInsideTheHome(t *testing.T) {
 	if err != nil || !strings.Contains(string(output), home.GetAddress()) || strings.Contains(string(output), HostAddress) {
 		t.Errorf("the command's routes are %q, %v; expected only the home's address", output, err)
 	}
+}
+
+func TestLossInsideBurstsKeepsTheStreamIntact(t *testing.T) {
+	const size, lossRate = 8 << 20, 0.01
+	home, generator := createHome(t, Link{LossRate: lossRate, HasIdealDownlink: true}), content.NewGenerator([16]byte{})
+	sender, receiver := connectToHost(t, home)
+	go func() {
+		_ = content.Copy(sender, generator.OpenRange(0, 0, size))
+		sender.Close()
+	}()
+	expected := generator.OpenRange(0, 0, size)
+	if err := errors.Join(content.Copy(expected, receiver), expected.CheckEnd()); err != nil {
+		t.Fatal(err)
+	}
+	// The kernel would discard a part with wrong headers, and TCP would send it again.
+	uplink := home.TakeStatistics().Uplink
+	if uplink.LostCount < 25 || uplink.LostCount > 110 || uplink.DeliveredBytes > size*110/100 {
+		t.Errorf("lost %d segments and delivered %d bytes; expected about 58, and %d with headers", uplink.LostCount, uplink.DeliveredBytes, size)
+	}
+}
+
+func connectToHost(t *testing.T, home *Home) (sender, receiver net.Conn) {
+	listener, err := net.Listen("tcp", HostAddress+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if err := home.Run(func() (err error) { sender, err = net.Dial("tcp", listener.Addr().String()); return err }); err != nil {
+		t.Fatal(err)
+	}
+	if receiver, err = listener.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { receiver.Close() })
+	return sender, receiver
 }

@@ -23,6 +23,8 @@ const (
 	forwardingPath      = "/proc/sys/net/ipv4/ip_forward"
 	// deviceQueuePackets is large so that only the emulated queue drops packets.
 	deviceQueuePackets = 8192
+	// idealMTU is that of the host's device. The segment size that the home advertises limits the downlink's packets.
+	idealMTU = 65000
 )
 
 // Isolate runs this program again in a new network namespace, in which it needs no root to create homes, and exits with
@@ -106,8 +108,11 @@ func (h *Home) Run(function func() error) error {
 }
 
 func (h *Home) createDevices(name string) (err error) {
-	host := net.ParseIP(HostAddress)
-	if h.hostDevice, err = createDevice(name, nil, netlink.Route{Dst: netlink.NewIPNet(h.address), Src: host}); err != nil {
+	var hostIndex int
+	if h.hostDevice, hostIndex, err = createDevice(name, idealMTU, nil); err != nil {
+		return err
+	}
+	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: hostIndex, Dst: netlink.NewIPNet(h.address), Src: net.ParseIP(HostAddress)}); err != nil {
 		return err
 	}
 	return runInNamespace(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
@@ -117,21 +122,30 @@ func (h *Home) createDevices(name string) (err error) {
 		if _, err := startLoopback(); err != nil {
 			return err
 		}
-		// A route may name any congestion control, while a namespace's default is limited to the host's allowed list.
-		h.homeDevice, err = createDevice(name, h.address, netlink.Route{Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Congctl: "cubic"})
+		h.homeDevice, h.deviceIndex, err = createDevice(name, mtu, h.address)
 		return err
 	})
 }
 
-// createDevice creates a TUN device with one route and an optional address. Closing the file removes it.
-func createDevice(name string, address net.IP, route netlink.Route) (file *os.File, err error) {
+// setDefaultRoute selects CUBIC, which a route may name even if the host does not allow it as a namespace's default.
+func (h *Home) setDefaultRoute(acceptsLargePackets bool) error {
+	const headerBytes = 40
+	route := &netlink.Route{LinkIndex: h.deviceIndex, Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Congctl: "cubic"}
+	if acceptsLargePackets {
+		route.AdvMSS = idealMTU - headerBytes
+	}
+	return h.Run(func() error { return netlink.RouteReplace(route) })
+}
+
+// createDevice creates a TUN device with an optional address. Closing the file removes it.
+func createDevice(name string, deviceMTU int, address net.IP) (file *os.File, deviceIndex int, err error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	descriptor, err := unix.Open(tunPath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", tunPath, err)
+		return nil, 0, fmt.Errorf("open %s: %w", tunPath, err)
 	}
 	defer func() {
 		if err != nil {
@@ -141,22 +155,21 @@ func createDevice(name string, address net.IP, route netlink.Route) (file *os.Fi
 	}()
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	device, err := netlink.LinkByName(name)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if address != nil {
 		err = netlink.AddrAdd(device, &netlink.Addr{IPNet: netlink.NewIPNet(address)})
 	}
-	route.LinkIndex, route.Scope = device.Attrs().Index, netlink.SCOPE_LINK
 	err = errors.Join(err, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
-		netlink.LinkSetMTU(device, mtu), netlink.LinkSetTxQLen(device, deviceQueuePackets), netlink.LinkSetUp(device), netlink.RouteAdd(&route))
+		netlink.LinkSetMTU(device, deviceMTU), netlink.LinkSetTxQLen(device, deviceQueuePackets), netlink.LinkSetUp(device))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return os.NewFile(uintptr(descriptor), name), nil
+	return os.NewFile(uintptr(descriptor), name), device.Attrs().Index, nil
 }
 
 // EnableNAT lets the homes reach other hosts from this host's address, until Close.

@@ -36,6 +36,7 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	flags.StringVar(&options.Uplinks, "uplinks", options.Uplinks, "population of uplinks: tiered or slow")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the trace, links, files and requests")
 	flags.StringVar(&options.Executable, "executable", "", "the holdfast program (default: beside this program, or on PATH)")
+	flags.DurationVar(&options.PreloadDelay, "preload-delay", options.PreloadDelay, "idle time before the preload, in which peers measure their uplinks")
 	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra argument of every peer; may be repeated")
 	flags.StringVar(&options.Directory, "directory", "", "existing directory for the temporary data (default: the system's)")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "directory that keeps the nodes' logs")

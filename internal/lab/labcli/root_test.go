@@ -51,8 +51,12 @@ func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 		"outages --trace=absent --baselines=other": `policy is "other"`,
 		"catalog measure --cluster-file=absent --batch-size=-1":    "batch-size is -1",
 		"catalog measure --cluster-file=absent --lookup-clients=0": "lookup-clients is 0",
-		"demo --peers=0":            "peers is 0",
-		"demo --mean-file-size=abc": `size is "abc"`,
+		"reference --uplinks=fast":                                 `uplinks is "fast"`,
+		"reference --hosts=a,b":                                    "hosts has 2 entries",
+		"reference --phase=night":                                  `kind is "night"`,
+		"reference --phase=scan,online=2":                          "online is 2",
+		"demo --peers=0":                                           "peers is 0",
+		"demo --mean-file-size=abc":                                `size is "abc"`,
 	} {
 		if code, _, stderr := runCommand(t, strings.Fields(arguments)...); code != cliutil.ExitUsage || !strings.Contains(stderr, expected) {
 			t.Errorf("%s: exit code %d and errors %q; expected a usage error with %q", arguments, code, stderr, expected)

@@ -59,9 +59,11 @@ func (s *holdfastStore) NewReadRequest(ctx context.Context, gatewayIndex int, re
 		return http.NewRequestWithContext(ctx, http.MethodGet, s3api.PresignRead(endpoint, name, credential, time.Now(), time.Hour), nil)
 	case workload.ByName:
 		path = getObjectPath(read.File)
-	}
-	if read.IsPlayer {
-		path += "?player=true"
+	case workload.ByHash:
+		// The first release refuses this parameter on a name. Every player also sends a browser's header.
+		if read.IsPlayer {
+			path += "?player=true"
+		}
 	}
 	return s.newRequest(ctx, gatewayIndex, http.MethodGet, path)
 }

@@ -238,12 +238,13 @@ func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool
 // Uplinks keep their limits, so that no peer measures a rate that it does not have.
 func (h *host) preloadFiles(ctx context.Context) error {
 	err := h.resetNodes(ctx, new(NewDefaultPhase()), h.population.findOnline(preloadTime), func(link homelink.Link) homelink.Link {
-		link.DownlinkBytesPerSecond, link.LossRate = 0, 0
+		link.HasIdealDownlink = true
 		return link
 	})
 	if err != nil {
 		return err
 	}
+	syncutil.Sleep(ctx, h.options.PreloadDelay)
 	if err := h.runOnFirst(ctx, func(ctx context.Context) error {
 		return waitUntil(ctx, "uploads are accepted", h.system.prepareUploads)
 	}); err != nil {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
@@ -36,6 +37,8 @@ type Options struct {
 	Seed     uint64         `json:"seed"`
 	Phases   []Phase        `json:"phases"`
 	Settings *wire.Settings `json:"settings"`
+	// PreloadDelay lets new peers measure and report their uplinks before files are placed.
+	PreloadDelay time.Duration `json:"preload_delay_ns"`
 	// PeerFlags are added to every peer's command.
 	PeerFlags []string `json:"peer_flags,omitempty"`
 	// Hosts lists one host for each coordinator, one for each gateway, LoadHostCount that send requests, and then the
@@ -58,6 +61,7 @@ func NewDefaultOptions() Options {
 	settings.MaxVolumeBytes = 16 << 20
 	return Options{
 		MemberCount: 300, FileCount: 10_000, GatewayCount: 8, CoordinatorCount: 1, LoadHostCount: 1, Uplinks: trace.UplinksTiered, Seed: 1, Settings: settings,
+		PreloadDelay: 15 * time.Second,
 	}
 }
 

@@ -89,6 +89,7 @@ func ParsePhase(text string, defaults Phase) (Phase, error) {
 		// The roofline describes whole downloads from peers.
 		p.CacheShare, p.PlayerShare = 0, 0
 	}
+	p.GatewayFlags, p.GatewayEnvironment = nil, nil
 	flags := pflag.NewFlagSet("phase", pflag.ContinueOnError)
 	p.AddFlags(flags)
 	var err error
@@ -96,6 +97,7 @@ func ParsePhase(text string, defaults Phase) (Phase, error) {
 		name, value, _ := strings.Cut(field, "=")
 		err = cmp.Or(err, flags.Set(name, value))
 	}
+	p.GatewayFlags, p.GatewayEnvironment = slices.Concat(defaults.GatewayFlags, p.GatewayFlags), slices.Concat(defaults.GatewayEnvironment, p.GatewayEnvironment)
 	if err = cmp.Or(err, p.validate()); err != nil {
 		return Phase{}, fmt.Errorf("phase %q: %w", text, err)
 	}

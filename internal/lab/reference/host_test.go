@@ -1,0 +1,61 @@
+package reference
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+var errIsolation error
+
+func TestMain(m *testing.M) {
+	errIsolation = homelink.Isolate()
+	os.Exit(m.Run())
+}
+
+func skipWithoutKernelSupport(t *testing.T) {
+	if errIsolation != nil {
+		t.Skip(errIsolation)
+	}
+	if _, err := homelink.NewNetwork(0); err != nil {
+		t.Skip(err)
+	}
+	if _, err := openFirewall(); err != nil {
+		t.Skip(err)
+	}
+}
+
+func TestRunMeasuresEveryPhaseOfASmallCluster(t *testing.T) {
+	skipWithoutKernelSupport(t)
+	options := NewDefaultOptions()
+	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 20, 10, 3, 0
+	options.Settings.ReplicaCount, options.Settings.Target = 1, 3
+	options.Directory, options.Executable, options.Logger = t.TempDir(), filepath.Join(t.TempDir(), "holdfast"), slog.New(slog.DiscardHandler)
+	if output, err := exec.Command("go", "build", "-o", options.Executable, "../../../cmd/holdfast").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for _, text := range []string{"evening,hours=1,cache=0", "scan,fault=kill,client=owner,online=1"} {
+		phase, err := ParsePhase(text+",warmup=0s,duration=3s,drain=0s,reads=0.3", NewDefaultPhase())
+		testutil.RequireNoError(t, err)
+		options.Phases = append(options.Phases, phase)
+	}
+	report, err := Run(t.Context(), options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, report.Err())
+	for _, p := range report.Phases {
+		if p.ReadCount == 0 || p.ReadCount != p.InTimeCount+p.MissCount+p.UnfinishedCount || p.PeerBytesPerByte == 0 || p.Households.Count == 0 {
+			t.Errorf("phase is %+v; expected reads from peers, each with one result", p)
+		}
+	}
+	if evening, scan := report.Phases[0], report.Phases[1]; evening.Churn.DepartureCount == 0 || scan.Roofline.ReachableCount < int(scan.ReadCount) {
+		t.Errorf("churn is %+v and roofline is %+v; expected departures, and %d reachable reads", evening.Churn, scan.Roofline, scan.ReadCount)
+	}
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+		t.Errorf("the run left %v", entries)
+	}
+}
