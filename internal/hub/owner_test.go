@@ -149,7 +149,7 @@ func TestOnlyMinorityOfGatewaysIsSlow(t *testing.T) {
 					g.network.delay.Store(int64(50 * time.Millisecond))
 				}
 			}
-			time.Sleep(1500 * time.Millisecond)
+			time.Sleep(3 * time.Second)
 			for index, g := range c.gateways {
 				if expected := index < step.expectedCount; g.IsSlow() != expected {
 					t.Fatalf("with %d delayed gateways, IsSlow of gateway %d is %t", step.delayedCount, index, !expected)

@@ -3,6 +3,7 @@ package presence
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,18 +19,17 @@ const (
 	// A gateway compares itself with at most maxNeighbours others. With one, a delay could be on either side.
 	minNeighbours, maxNeighbours = 2, 6
 
-	// While it is in use, a gateway exchanges sampleBytes with one neighbour every sampleInterval. A delay of
-	// sampleThreshold starts a round, which exchanges roundBytes with all. The bytes expose packet loss and fair queues.
-	sampleInterval  = 100 * time.Millisecond
-	sampleBytes     = 4 << 10
-	sampleThreshold = 20 * time.Millisecond
-	roundBytes      = 16 << 10
-	roundThreshold  = 40 * time.Millisecond
-	roundTimeout    = 2 * time.Second
-	// roundInterval separates the rounds while their result does not change.
-	roundInterval = 300 * time.Millisecond
-	// slowRoundCount consecutive rounds make a gateway slow.
-	slowRoundCount = 2
+	// While it is in use, a gateway exchanges sampleBytes with one neighbour every sampleInterval. The bytes expose packet
+	// loss and fair queues. The delay of these samples decides how often a round runs; see getRoundInterval.
+	sampleInterval = 100 * time.Millisecond
+	sampleBytes    = 4 << 10
+	// A round exchanges roundBytes, divided among all neighbours, which exposes a full link even if its queue is short.
+	roundBytes   = 2 << 20
+	roundTimeout = 2 * time.Second
+	// An answer is late after lateThreshold beyond the path's own delay and, in a round, the fastest round's duration.
+	lateThreshold = 40 * time.Millisecond
+	// A second round confirms a late one after confirmationDelay, in which the others notice a delay that they share.
+	confirmationDelay = 250 * time.Millisecond
 	// Sampling ends after inactivityTimeout without RecordActivity.
 	inactivityTimeout = 10 * time.Second
 )
@@ -39,7 +39,7 @@ var loadPadding [roundBytes]byte
 // loadMonitor decides whether the local gateway is slow. It is delayed when two thirds of its neighbours answer late,
 // which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves.
 //
-// A gateway reports that it is delayed before its last round, so of any set of gateways the last to report cannot
+// A gateway reports that it is delayed before it asks them, so of any set of gateways the last to report cannot
 // count the others: they are never all slow. See journal/slow-gateways.md.
 type loadMonitor struct {
 	neighbours  atomic.Pointer[[]*gateway]
@@ -48,18 +48,10 @@ type loadMonitor struct {
 	wake         chan struct{}
 	wasRoundLate atomic.Bool
 	exclusion    exclusion
+	// lastRoundAt and minRoundTime belong to MonitorLoad. minRoundTime is 0 before the first round.
+	lastRoundAt  time.Time
+	minRoundTime time.Duration
 }
-
-// roundResult counts the neighbours of a round.
-type roundResult struct {
-	neighbourCount int
-	// promptCount answered in time. witnessCount answered late, and were not delayed. delayedCount were delayed.
-	promptCount, witnessCount, delayedCount int
-}
-
-func (r roundResult) exceedsThird(count int) bool { return 3*count > r.neighbourCount }
-
-func (r roundResult) isSlow() bool { return !r.exceedsThird(r.neighbourCount - r.witnessCount) }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
 func (v *View) RecordActivity() {
@@ -120,32 +112,52 @@ func (m *loadMonitor) listNeighbours() (neighbours []*gateway) {
 func (m *loadMonitor) sampleWhileActive(ctx context.Context) {
 	defer m.wasRoundLate.Store(false)
 	activeAt := time.Now()
-	for index := 0; syncutil.Sleep(ctx, sampleInterval); index++ {
+	var previousDelay time.Duration
+	for index := 0; ctx.Err() == nil; index++ {
+		// The random phase keeps the samples from following the period of a CPU quota.
+		dueAt := time.Now().Add(sampleInterval/2 + rand.N(sampleInterval))
+		syncutil.Sleep(ctx, time.Until(dueAt))
 		if m.hasActivity.Swap(false) {
 			activeAt = time.Now()
 		} else if time.Since(activeAt) >= inactivityTimeout {
 			return
 		}
-		switch neighbours := m.listNeighbours(); {
-		case len(neighbours) < minNeighbours:
+		neighbours := m.listNeighbours()
+		if len(neighbours) < minNeighbours {
 			m.wasRoundLate.Store(false)
 			m.endExclusion()
-		case m.isDelayed() || isSampleLate(ctx, neighbours[index%len(neighbours)]):
+			continue
+		}
+		// One delayed sample may be the neighbour's fault.
+		delay := measureDelay(ctx, neighbours[index%len(neighbours)], dueAt)
+		if time.Since(m.lastRoundAt) >= m.getRoundInterval(min(delay, previousDelay)) {
 			m.runRounds(ctx, neighbours)
 		}
+		previousDelay = delay
 	}
 }
 
-func isSampleLate(ctx context.Context, neighbour *gateway) bool {
-	timeout := roundTimeout
-	if neighbour.minRoundTrip.Load() != 0 {
-		timeout = neighbour.addPathDelay(sampleThreshold)
+// getRoundInterval spends the bytes of rounds where samples suggest a queue.
+func (m *loadMonitor) getRoundInterval(sampleDelay time.Duration) time.Duration {
+	switch {
+	case m.exclusion.isActive() || m.minRoundTime == 0:
+		return time.Second
+	case m.wasRoundLate.Load():
+		return 2 * time.Second
+	case sampleDelay >= lateThreshold:
+		return 500 * time.Millisecond
+	case sampleDelay >= lateThreshold/8:
+		return 3 * time.Second
 	}
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	return time.Minute
+}
+
+// measureDelay returns the time from dueAt to the end of a sample, without the path's own delay.
+func measureDelay(ctx context.Context, neighbour *gateway, dueAt time.Time) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, neighbour.addPathDelay(lateThreshold))
 	defer cancel()
 	_, _ = neighbour.getLoad(ctx, sampleBytes) // A prompt failure is no delay.
-	return time.Since(start) >= timeout
+	return time.Since(dueAt) - neighbour.addPathDelay(0)
 }
 
 func (m *loadMonitor) endExclusion() {
@@ -154,57 +166,66 @@ func (m *loadMonitor) endExclusion() {
 	}
 }
 
-// runRounds starts an exclusion after slowRoundCount slow rounds, and ends one when the others cannot take the load.
+// runRounds starts or extends an exclusion while only this gateway is delayed, and ends one when the others are too.
 func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
-	var result roundResult
-	for range slowRoundCount {
-		result = measureRound(ctx, neighbours)
-		m.wasRoundLate.Store(!result.exceedsThird(result.promptCount))
-		if !result.isSlow() {
-			break
-		}
+	isLate := m.isRoundLate(ctx, neighbours)
+	if isLate && !m.isDelayed() {
+		m.wasRoundLate.Store(true)
+		isLate = syncutil.Sleep(ctx, confirmationDelay) && m.isRoundLate(ctx, neighbours)
 	}
-	if result.isSlow() && !m.exclusion.isActive() {
-		m.exclusion.startWithBackoff()
-	} else if result.exceedsThird(result.delayedCount) {
+	m.wasRoundLate.Store(isLate)
+	m.lastRoundAt = time.Now()
+	if !m.isDelayed() {
+		return
+	}
+	hasSpareCapacity := reachQuorum(ctx, neighbours, (2*len(neighbours)+2)/3, func(ctx context.Context, neighbour *gateway) bool {
+		load, err := neighbour.getLoad(ctx, 0)
+		return err == nil && !load.Delayed
+	})
+	switch remainingTime := m.exclusion.getRemainingTime(); {
+	case !hasSpareCapacity:
 		m.endExclusion()
-	}
-	if m.isDelayed() {
-		syncutil.Sleep(ctx, roundInterval)
+	case isLate && remainingTime == 0:
+		m.exclusion.startWithBackoff()
+	case isLate:
+		m.exclusion.setRemainingTime(max(remainingTime, minExclusion))
 	}
 }
 
-// measureRound returns as soon as the answers decide whether the local gateway is slow.
-func measureRound(ctx context.Context, neighbours []*gateway) roundResult {
+// isRoundLate returns whether at least two thirds of the neighbours answer late. The first round only sets minRoundTime.
+func (m *loadMonitor) isRoundLate(ctx context.Context, neighbours []*gateway) bool {
+	start, minRoundTime := time.Now(), cmp.Or(m.minRoundTime, roundTimeout)
+	var hasFailure atomic.Bool
+	isPrompt := reachQuorum(ctx, neighbours, len(neighbours)/3+1, func(ctx context.Context, neighbour *gateway) bool {
+		ctx, cancel := context.WithTimeout(ctx, minRoundTime+neighbour.addPathDelay(lateThreshold))
+		defer cancel()
+		_, err := neighbour.getLoad(ctx, roundBytes/len(neighbours))
+		if err != nil && ctx.Err() == nil {
+			hasFailure.Store(true)
+		}
+		return ctx.Err() == nil
+	})
+	if isPrompt && !hasFailure.Load() {
+		m.minRoundTime = max(min(minRoundTime, time.Since(start)), 1)
+	}
+	return !isPrompt
+}
+
+// reachQuorum calls predicate concurrently, and returns true as soon as it holds for requiredCount neighbours.
+func reachQuorum(ctx context.Context, neighbours []*gateway, requiredCount int, predicate func(context.Context, *gateway) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	result := roundResult{neighbourCount: len(neighbours)}
-	var mutex sync.Mutex
+	var count atomic.Int64
 	var calls sync.WaitGroup
-	start := time.Now()
 	for _, neighbour := range neighbours {
 		calls.Go(func() {
-			load, err := neighbour.getLoad(ctx, roundBytes)
-			isLate := time.Since(start) > neighbour.addPathDelay(roundThreshold)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if load.GetDelayed() {
-				result.delayedCount++
-			}
-			if !isLate {
-				result.promptCount++
-			} else if err == nil && !load.Delayed {
-				result.witnessCount++
-			}
-			if result.isSlow() {
+			if predicate(ctx, neighbour) && count.Add(1) == int64(requiredCount) {
 				cancel()
-			} else if result.exceedsThird(result.promptCount) {
-				time.AfterFunc(roundInterval, cancel) // The delayed neighbours are the last to answer.
 			}
 		})
 	}
 	calls.Wait()
-	return result
+	return count.Load() >= int64(requiredCount)
 }
 
 // getLoad exchanges paddingBytes in each direction, and records the round trip.
