@@ -26,6 +26,8 @@ const (
 	// A round exchanges roundBytes, divided among all neighbours, which exposes a full link even if its queue is short.
 	roundBytes   = 2 << 20
 	roundTimeout = 2 * time.Second
+	// The first baselineRoundCount rounds run without a cause.
+	baselineRoundCount = 3
 	// An answer is late after lateThreshold beyond the path's own delay and, in a round, the fastest round's duration.
 	lateThreshold = 40 * time.Millisecond
 	// A second round confirms a late one after confirmationDelay, in which the others notice a delay that they share.
@@ -48,9 +50,10 @@ type loadMonitor struct {
 	wake         chan struct{}
 	wasRoundLate atomic.Bool
 	exclusion    exclusion
-	// lastRoundAt and minRoundTime belong to MonitorLoad. minRoundTime is 0 before the first round.
+	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
 	lastRoundAt  time.Time
 	minRoundTime time.Duration
+	roundCount   int
 }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
@@ -140,7 +143,7 @@ func (m *loadMonitor) sampleWhileActive(ctx context.Context) {
 // getRoundInterval spends the bytes of rounds where samples suggest a queue.
 func (m *loadMonitor) getRoundInterval(sampleDelay time.Duration) time.Duration {
 	switch {
-	case m.exclusion.isActive() || m.minRoundTime == 0:
+	case m.exclusion.isActive() || m.roundCount < baselineRoundCount:
 		return time.Second
 	case m.wasRoundLate.Load():
 		return 2 * time.Second
@@ -175,20 +178,25 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	}
 	m.wasRoundLate.Store(isLate)
 	m.lastRoundAt = time.Now()
-	if !m.isDelayed() {
+	m.roundCount++
+	// A lost answer neither starts nor ends an exclusion, because a full link loses many.
+	isReported := func(requiredCount int, isDelayed bool) bool {
+		return reachQuorum(ctx, neighbours, requiredCount, func(ctx context.Context, neighbour *gateway) bool {
+			load, err := neighbour.getLoad(ctx, 0)
+			return err == nil && load.Delayed == isDelayed
+		})
+	}
+	if !m.exclusion.isActive() {
+		if isLate && isReported(len(neighbours)-len(neighbours)/3, false) {
+			m.exclusion.startWithBackoff()
+		}
 		return
 	}
-	hasSpareCapacity := reachQuorum(ctx, neighbours, (2*len(neighbours)+2)/3, func(ctx context.Context, neighbour *gateway) bool {
-		load, err := neighbour.getLoad(ctx, 0)
-		return err == nil && !load.Delayed
-	})
-	switch remainingTime := m.exclusion.getRemainingTime(); {
-	case !hasSpareCapacity:
+	if isLate {
+		m.exclusion.setRemainingTime(max(m.exclusion.getRemainingTime(), minExclusion+roundTimeout))
+	}
+	if isReported(len(neighbours)/3+1, true) {
 		m.endExclusion()
-	case isLate && remainingTime == 0:
-		m.exclusion.startWithBackoff()
-	case isLate:
-		m.exclusion.setRemainingTime(max(remainingTime, minExclusion))
 	}
 }
 
