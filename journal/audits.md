@@ -47,3 +47,9 @@ That call reads no disk, so the model now omits it. The peer's startup itself is
 Audits first chose a random copy. `TestPeerThatFailsAuditsStopsCountingAndGetsNoVolumes` then failed in 1 to 2% of runs: its faulty peer held 15 to 17 of
 600 copies, and was not distrusted within five minutes. Audits now choose an online peer and then one of its copies. A peer that holds much is audited less often
 than before; scrubbing, not auditing, is what finds its bit rot.
+
+## A budget for each peer
+
+One whole copy a second and shard made each of 24 idle peers send 15 GB a day. An audit now reads one chunk, which is authenticated by itself, and
+each peer has a budget of 32 MiB a day over all shards: 512 audits. That cannot find one hidden loss among 50,000 copies quickly, and neither could the old
+rate at the archive's size (16 shards, 30,000 peers: 46 audits a day each). So half of the audits go to files at the floor, where a hidden loss matters.
