@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -80,7 +81,12 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 		readers.Go(func() {
 			sentAt := time.Now()
-			if err := c.checkRead(files[index%len(files)]); err != nil {
+			err := c.checkRead(files[index%len(files)])
+			// Only a load above the uplinks' capacity may be refused, and a retry must then succeed.
+			for meanInterval < uplinkReadInterval && err != nil && strings.Contains(err.Error(), "are saturated") && time.Since(sentAt) < waitTimeout {
+				err = c.checkRead(files[index%len(files)])
+			}
+			if err != nil {
 				c.t.Errorf("%s: %v", phase, err)
 			}
 			latencies[index] = time.Since(sentAt)
