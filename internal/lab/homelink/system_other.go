@@ -18,3 +18,5 @@ func (n *Network) EnableNAT() error { return errNeedsLinux }
 func prepareHost() error { return errNeedsLinux }
 
 func (h *Home) createDevices(string) error { return errNeedsLinux }
+
+func (h *Home) setDefaultRoute(bool) error { return errNeedsLinux }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,10 +105,7 @@ func (h *host) runSteps(ctx context.Context) (*Report, error) {
 }
 
 func (h *host) releaseResources() {
-	var err error
-	for _, n := range h.nodes {
-		err = errors.Join(err, n.killProcess())
-	}
+	err := killProcesses(h.nodes)
 	if h.system != nil {
 		h.system.close()
 	}
@@ -231,63 +227,6 @@ func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool
 	}
 	return h.runOnFirst(ctx, func(ctx context.Context) error {
 		return h.waitForStatus(ctx, 0, fmt.Sprint(len(online), " peers are online"), func(status client.Status) bool { return status.PeersOnline == int64(len(online)) })
-	})
-}
-
-// preloadFiles uploads the files over unlimited downlinks, and gives their hashes to the load hosts and the first host.
-// Uplinks keep their limits, so that no peer measures a rate that it does not have.
-func (h *host) preloadFiles(ctx context.Context) error {
-	err := h.resetNodes(ctx, new(NewDefaultPhase()), h.population.findOnline(preloadTime), func(link homelink.Link) homelink.Link {
-		link.HasIdealDownlink = true
-		return link
-	})
-	if err != nil {
-		return err
-	}
-	syncutil.Sleep(ctx, h.options.PreloadDelay)
-	if err := h.runOnFirst(ctx, func(ctx context.Context) error {
-		return waitUntil(ctx, "uploads are accepted", h.system.prepareUploads)
-	}); err != nil {
-		return err
-	}
-	h.options.Logger.Info("preloading", "files", len(h.files), "bytes", h.sumFileSizes())
-	var uploaded []workload.File
-	if slice, hasLoad := h.options.getSlice(h.options.HostIndex, roleLoad); hasLoad {
-		h.client = workload.NewClient(h.system, h.options.GatewayCount, slice, h.options.Seed)
-		if uploaded, err = h.client.PreloadFiles(ctx, h.files, max(1, preloadConcurrencyPerGateway*h.options.GatewayCount/slice.GetCount())); err != nil {
-			return err
-		}
-	}
-	parts, err := hostgroup.Gather(ctx, h.group, uploaded)
-	if err != nil {
-		return err
-	}
-	all := slices.Concat(parts...)
-	uploaded, err = hostgroup.Scatter(ctx, h.group, func(hostIndex int) []workload.File {
-		if _, hasLoad := h.options.getSlice(hostIndex, roleLoad); hasLoad || hostIndex == 0 {
-			return all
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, file := range uploaded {
-		h.files[file.Index] = file
-	}
-	h.options.Logger.Info("waiting for the remaining copies")
-	return h.runOnFirst(ctx, h.waitForCopies)
-}
-
-// waitForCopies returns when every file has its target of copies, or no copy has been written or in transfer for a while.
-func (h *host) waitForCopies(ctx context.Context) error {
-	const idleTimeout = 15 * time.Second
-	writtenBytes, changedAt := int64(0), time.Now()
-	return h.waitForStatus(ctx, 0, "the copies are written", func(status client.Status) bool {
-		if status.WrittenBytesTotal != writtenBytes || status.ActiveTransfers > 0 {
-			writtenBytes, changedAt = status.WrittenBytesTotal, time.Now()
-		}
-		return writtenBytes >= int64(h.options.Settings.Target)*status.StoredBytes || time.Since(changedAt) > idleTimeout
 	})
 }
 

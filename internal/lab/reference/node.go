@@ -74,6 +74,13 @@ func (n *node) killProcess() error   { return n.signalProcess((*childprocess.Pro
 func (n *node) pauseProcess() error  { return n.signalProcess((*childprocess.Process).Pause) }
 func (n *node) resumeProcess() error { return n.signalProcess((*childprocess.Process).Resume) }
 
+func killProcesses(nodes []*node) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.killProcess())
+	}
+	return err
+}
+
 // peerSet implements replay.NodeController.
 type peerSet map[string]*node
 
