@@ -16,6 +16,8 @@ const (
 type cache[Value any] struct {
 	// load receives the last value that loaded, or the zero value.
 	load func(ctx context.Context, previous Value) (Value, error)
+	// getMaxAge, if not nil, limits the lifetime of a value whose load may have been slow only because a server was.
+	getMaxAge func(Value) time.Duration
 
 	mutex      sync.Mutex
 	value      Value
@@ -51,13 +53,16 @@ func (c *cache[Value]) reload(ctx context.Context, previous Value) {
 	defer cancel()
 	start := time.Now()
 	value, err := c.load(ctx, previous)
-	lifetime := minCacheAge
+	var lifetime time.Duration
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err = err; err == nil {
-		c.value, lifetime = value, min(max(costFactor*time.Since(start), minCacheAge), maxCacheAge)
+		c.value, lifetime = value, min(costFactor*time.Since(start), maxCacheAge)
+		if c.getMaxAge != nil {
+			lifetime = min(lifetime, c.getMaxAge(value))
+		}
 	}
-	c.expiryTime = time.Now().Add(lifetime)
+	c.expiryTime = time.Now().Add(max(lifetime, minCacheAge))
 	close(c.loaded)
 	c.loaded = nil
 }

@@ -22,10 +22,12 @@ const (
 	// callTimeout bounds one call to another server.
 	callTimeout = 3 * time.Second
 	// A cached value lasts costFactor times as long as it took to load, within these limits.
-	minCacheAge  = 2 * time.Second
-	maxCacheAge  = 20 * time.Second
-	costFactor   = 20
-	tickInterval = time.Second
+	minCacheAge = 2 * time.Second
+	maxCacheAge = 20 * time.Second
+	costFactor  = 20
+	// A snapshot lasts at most snapshotAgePerPeer for each peer, so that one from a partition does not outlive it.
+	snapshotAgePerPeer = 200 * time.Microsecond
+	tickInterval       = time.Second
 )
 
 var errNoDirectory = errors.New("this gateway has not reached a coordinator yet")
@@ -63,6 +65,8 @@ func New(config Config) *Dashboard {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	d := &Dashboard{config: config}
 	d.history.load = d.loadHistory
+	getMaxAge := func(s *snapshot) time.Duration { return time.Duration(len(s.peers)) * snapshotAgePerPeer }
+	d.snapshot.getMaxAge, d.metricsSnapshot.getMaxAge = getMaxAge, getMaxAge
 	d.snapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, true) }
 	d.metricsSnapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, false) }
 	if err := d.samples.loadFile(config.SamplesPath); err != nil {

@@ -7,13 +7,17 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -235,4 +239,23 @@ func BenchmarkLargeCluster(b *testing.B) {
 	c.dashboard.history.value, c.dashboard.snapshot.value = nil, nil
 	b.Logf("cached history and snapshot: %.0f MB", (heapBytes-getHeapBytes())/1e6)
 	runtime.KeepAlive(c)
+}
+
+func TestSmallSnapshotExpiresSoonAfterSlowLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, loadCount := New(Config{SamplesPath: filepath.Join(t.TempDir(), "samples.json")}), 0
+		d.snapshot.load = func(context.Context, *snapshot) (*snapshot, error) {
+			time.Sleep(callTimeout)
+			loadCount++
+			return &snapshot{peers: make([]*Peer, 12)}, nil
+		}
+		for range 2 {
+			_, err := d.snapshot.getValue(t.Context())
+			testutil.RequireNoError(t, err)
+			time.Sleep(minCacheAge + 1)
+		}
+		if loadCount != 2 {
+			t.Errorf("the snapshot was loaded %d times; expected 2", loadCount)
+		}
+	})
 }
