@@ -19,6 +19,7 @@ const (
 	// A peer that keeps sending but never answers a ping is closed after the longer of these.
 	pingTimeoutIntervals = 12
 	minPingTimeout       = 30 * time.Second
+	minPingDelay         = 100 * time.Millisecond
 	// A change of used_bytes is published when it reaches 1/usedBytesSteps of the quota, and minUsedBytesStep.
 	usedBytesSteps   = 64
 	minUsedBytesStep = 1 << 20
@@ -112,7 +113,7 @@ func (h *Hub) publishPresence(presence *wire.PeerPresence) {
 // runSession pings the peer until its connection closes. superviseSessions detects silence.
 func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 	// The random phase spreads the pings of peers that connected together.
-	timer := time.NewTimer(sent.heartbeatInterval/2 + rand.N(sent.heartbeatInterval/2+1))
+	timer := time.NewTimer(s.limitPingDelay(sent.heartbeatInterval/2 + rand.N(sent.heartbeatInterval/2+1)))
 	defer timer.Stop()
 	for {
 		select {
@@ -125,7 +126,7 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 		case <-timer.C:
 		}
 		current := h.settings.Load()
-		timer.Reset(current.heartbeatInterval)
+		timer.Reset(s.limitPingDelay(current.heartbeatInterval))
 		request := &wire.PingRequest{HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds()}
 		if current != sent && !slices.Equal(current.gatewayAddresses, sent.gatewayAddresses) {
 			request.GatewayAddresses = current.gatewayAddresses
@@ -144,6 +145,14 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 			return
 		}
 	}
+}
+
+// limitPingDelay shortens delay for a peer that has just started, which accepts no upload until it has loaded its index.
+func (s *session) limitPingDelay(delay time.Duration) time.Duration {
+	if s.presence.Load().Health.Accepting {
+		return delay
+	}
+	return min(delay, max(time.Since(s.startedAt)/2, minPingDelay))
 }
 
 func (h *Hub) updateHealth(s *session, health *wire.PeerHealth) {

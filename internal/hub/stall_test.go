@@ -228,3 +228,22 @@ func BenchmarkRoute(b *testing.B) {
 		})
 	}
 }
+
+// Both links share the modem's queue, so bytes that arrive on one say nothing about the other's round trip.
+func TestRouteDoesNotRepeatCallBehindModemQueue(t *testing.T) {
+	runWithEachCaller(t, func(_ *testing.T, f *routeFixture, caller link.Caller) {
+		f.connectLinks(0, 1)
+		f.content = make([]byte, 1<<20)
+		f.links[1].ToBackend.SetRate(1 << 20)
+		var otherRead sync.WaitGroup
+		defer otherRead.Wait()
+		otherRead.Go(func() { _, _ = wire.Read.Call(f.ctx, f.ranked[1].getSession(f.peer.id), nil) })
+		time.Sleep(10 * time.Millisecond)
+		for _, connection := range f.links {
+			connection.ToClient.Pause()
+			time.AfterFunc(600*time.Millisecond, connection.ToClient.Resume)
+		}
+		f.expectRead(caller, nil)
+		f.expectReadCounts([2]int64{1, 1})
+	})
+}

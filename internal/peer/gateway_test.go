@@ -36,6 +36,8 @@ type fakeGateway struct {
 	dataConns chan *link.Conn
 	// A refusing gateway admits no connection. A silent one does not answer Hello.
 	isRefusing, isSilent atomic.Bool
+	// silentConn is one connection on which Hello is not answered.
+	silentConn atomic.Pointer[link.Conn]
 }
 
 type fakeCluster struct {
@@ -88,7 +90,7 @@ func (g *fakeGateway) acceptConnection(state tls.ConnectionState) (link.Options,
 		return &wire.EnrollResponse{Certificate: certificate}, err
 	})
 	wire.Hello.Handle(mux, func(ctx context.Context, request *wire.HelloRequest) (*wire.HelloResponse, error) {
-		if g.isSilent.Load() {
+		if g.isSilent.Load() || g.silentConn.Load() == link.GetConn(ctx) {
 			<-link.GetConn(ctx).Done()
 			return nil, ctx.Err()
 		}

@@ -99,18 +99,24 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 // it admits the new one, so the peer stays online.
 func (m *linkManager) restartSessions(ctx context.Context) {
 	m.dataLinks.closeLinks()
-	for address, g := range m.gateways {
-		if previous := g.session; previous != nil {
-			if !g.isLinked() {
-				previous.cancel()
-			}
-			m.sessions.Go(func() {
-				syncutil.Sleep(ctx, connectTimeout)
-				previous.cancel()
-			})
-			g.session = m.startSession(ctx, address)
+	for _, g := range m.gateways {
+		if g.session != nil {
+			m.replaceSession(ctx, g)
 		}
 	}
+}
+
+// replaceSession starts a new session, and leaves a linked one open until the gateway has admitted that.
+func (m *linkManager) replaceSession(ctx context.Context, g *gateway) {
+	previous := g.session
+	if !g.isLinked() {
+		previous.cancel()
+	}
+	m.sessions.Go(func() {
+		syncutil.Sleep(ctx, connectTimeout)
+		previous.cancel()
+	})
+	g.session = m.startSession(ctx, previous.address)
 }
 
 // collectSessions schedules retries for ended sessions, and adopts the settings that the linked gateways report.
@@ -156,7 +162,12 @@ func (m *linkManager) scheduleRetry(g *gateway, cause error) {
 	if g.failureCount == 1 || s.isLinked.Load() {
 		m.daemon.logger.Warn("no link to gateway; retrying", "gateway", s.address, "error", cause)
 	}
-	*g = gateway{failureCount: g.failureCount, retryTime: time.Now().Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
+	// A dial that timed out has already waited.
+	backoffStart := s.startTime
+	if s.isLinked.Load() {
+		backoffStart = time.Now()
+	}
+	*g = gateway{failureCount: g.failureCount, retryTime: backoffStart.Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
 }
 
 // updateLinks walks the gateways in order of preference until homeLinkCount are linked, and closes the other links.
@@ -224,6 +235,9 @@ func (m *linkManager) connect(ctx context.Context, address string) bool {
 			return false
 		}
 		g.session = m.startSession(ctx, address)
+	} else if g.session.isStalled.Load() {
+		// After an outage, TCP's backoff can keep the old connection silent for as long again.
+		m.replaceSession(ctx, g)
 	}
 	return g.isLinked() || (g.failureCount == 0 && m.scheduleWakeup(g.session.startTime.Add(fallbackDelay)))
 }

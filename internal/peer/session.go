@@ -25,7 +25,9 @@ type session struct {
 	// changed is signalled after any of the following fields changes.
 	changed chan struct{}
 
-	isLinked          atomic.Bool
+	isLinked atomic.Bool
+	// isStalled is true while a repeated Hello has had no byte in return for fallbackDelay.
+	isStalled         atomic.Bool
 	heartbeatInterval atomic.Int64
 	gatewayAddresses  atomic.Pointer[[]string] // as last reported by this gateway
 	result            atomic.Pointer[error]    // set when the session has ended
@@ -122,11 +124,27 @@ func (s *session) watchLink(ctx context.Context, conn *link.Conn, timer *time.Ti
 		}
 		// The minimum gives a process that was paused time to read what arrived meanwhile.
 		probeCtx, cancel := context.WithTimeout(ctx, max(timeout-idleTime, timeout/10))
-		_, _ = s.daemon.sendHello(probeCtx, conn)
+		s.probeLink(probeCtx, conn)
 		cancel()
 		if idleTime = conn.GetIdleTime(); idleTime >= timeout {
 			return fmt.Errorf("gateway was silent for %v", idleTime.Round(time.Millisecond))
 		}
 		timer.Reset(0)
 	}
+}
+
+// probeLink repeats Hello, and sets isStalled while the link stays silent.
+func (s *session) probeLink(ctx context.Context, conn *link.Conn) {
+	defer s.isStalled.Store(false)
+	var timer sync.WaitGroup
+	defer timer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer.Go(func() {
+		if syncutil.Sleep(ctx, fallbackDelay) && conn.GetIdleTime() >= fallbackDelay {
+			s.isStalled.Store(true)
+			syncutil.Notify(s.changed)
+		}
+	})
+	_, _ = s.daemon.sendHello(ctx, conn)
 }

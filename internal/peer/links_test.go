@@ -1,0 +1,19 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestStalledLinkIsReplacedBeforeItTimesOut(t *testing.T) {
+	t.Parallel()
+	g := startDialingPeer(t)
+	_, err := wire.Ping.Call(t.Context(), g, &wire.PingRequest{HeartbeatIntervalMs: 4000})
+	testutil.RequireNoError(t, err)
+	stalled := g.conn.Load()
+	g.silentConn.Store(stalled)
+	testutil.WaitUntil(t, "a new link is admitted", func() bool { return g.conn.Load() != stalled })
+	testutil.RequireNoError(t, stalled.Err())
+}
