@@ -83,10 +83,14 @@ func (h *host) uploadFiles(ctx context.Context) (err error) {
 func (h *host) waitForCopies(ctx context.Context) error {
 	const idleTimeout = 15 * time.Second
 	writtenBytes, changedAt := int64(0), time.Now()
-	return h.waitForStatus(ctx, 0, "the copies are written", func(status client.Status) bool {
+	err := h.waitForStatus(ctx, 0, "the copies are written", func(status client.Status) bool {
 		if status.WrittenBytesTotal != writtenBytes || status.ActiveTransfers > 0 {
 			writtenBytes, changedAt = status.WrittenBytesTotal, time.Now()
 		}
 		return writtenBytes >= int64(h.options.Settings.Target)*status.StoredBytes || time.Since(changedAt) > idleTimeout
 	})
+	if err != nil {
+		h.options.Logger.Warn("measuring with incomplete copies", "error", err)
+	}
+	return ctx.Err()
 }
