@@ -100,6 +100,10 @@ func (s *holdfastSystem) buildPeerCommand(index int, dataDirectory string) []str
 	return append(command, localcluster.BuildSpecFlags(spec)...)
 }
 
+func (s *holdfastSystem) listMeasurementFiles(dataDirectory string) []string {
+	return []string{filepath.Join(dataDirectory, "holdfast-uplink.json")}
+}
+
 // runInit returns the access key. The release under test bootstraps its own catalog, whose version may be older.
 func (s *holdfastSystem) runInit(ctx context.Context) (string, error) {
 	settings := s.options.Settings

@@ -22,7 +22,7 @@ import (
 const (
 	stepTimeout, pollInterval      = 2 * time.Minute, 200 * time.Millisecond
 	queryTimeout, queryConcurrency = 10 * time.Second, 32
-	preloadConcurrencyPerGateway   = 32
+	preloadConcurrencyPerGateway   = 12
 )
 
 // host is this machine's part of a run.

@@ -3,7 +3,9 @@ package reference
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -34,13 +36,39 @@ func (h *host) preloadFiles(ctx context.Context) error {
 	if err := h.uploadFiles(ctx); err != nil {
 		return err
 	}
-	// No process may remember the short round trips. Gateways end first, so that they report no departures.
-	for _, nodes := range [][]*node{h.gateways, slices.Collect(maps.Values(h.peers))} {
-		if err := errors.Join(killProcesses(nodes), h.group.WaitForAll(ctx)); err != nil {
+	return h.completeCopies(ctx)
+}
+
+// completeCopies removes the uplinks' limits, because peers supply the copies that a busy gateway gave up on.
+// It then ends all gateways and peers and restores the stored measurements, so that nothing remembers the false links.
+func (h *host) completeCopies(ctx context.Context) (err error) {
+	h.options.Logger.Info("waiting for the remaining copies")
+	measurements := map[string][]byte{}
+	for _, n := range h.peers {
+		for _, path := range h.system.listMeasurementFiles(n.dataDirectory) {
+			if measurements[path], err = os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		if err := n.home.SetLink(homelink.Link{HasIdealDownlink: true}); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err = h.runOnFirst(ctx, h.waitForCopies); err != nil {
+		return err
+	}
+	// Gateways end first, so that they report no departures.
+	for _, nodes := range [][]*node{h.gateways, slices.Collect(maps.Values(h.peers))} {
+		err = errors.Join(err, killProcesses(nodes), h.group.WaitForAll(ctx))
+	}
+	for path, data := range measurements {
+		if data == nil {
+			err = errors.Join(err, os.RemoveAll(path))
+		} else {
+			err = errors.Join(err, os.WriteFile(path, data, 0o600))
+		}
+	}
+	return err
 }
 
 // uploadFiles also gives the files' hashes to the load hosts and the first host.
@@ -75,8 +103,7 @@ func (h *host) uploadFiles(ctx context.Context) (err error) {
 	for _, file := range uploaded {
 		h.files[file.Index] = file
 	}
-	h.options.Logger.Info("waiting for the remaining copies")
-	return h.runOnFirst(ctx, h.waitForCopies)
+	return nil
 }
 
 // waitForCopies returns when every file has its target of copies, or no copy has been written or in transfer for a while.
@@ -87,7 +114,8 @@ func (h *host) waitForCopies(ctx context.Context) error {
 		if status.WrittenBytesTotal != writtenBytes || status.ActiveTransfers > 0 {
 			writtenBytes, changedAt = status.WrittenBytesTotal, time.Now()
 		}
-		return writtenBytes >= int64(h.options.Settings.Target)*status.StoredBytes || time.Since(changedAt) > idleTimeout
+		belowTarget := status.FilesByReachableCopies[:min(len(status.FilesByReachableCopies), int(h.options.Settings.Target))]
+		return !slices.ContainsFunc(belowTarget, func(count int64) bool { return count > 0 }) || time.Since(changedAt) > idleTimeout
 	})
 	if err != nil {
 		h.options.Logger.Warn("measuring with incomplete copies", "error", err)

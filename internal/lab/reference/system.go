@@ -17,6 +17,8 @@ type system interface {
 	buildCoordinatorCommand(index int, dataDirectory string) []string
 	buildGatewayCommand(index int, dataDirectory string, phase *Phase, cacheBytes int64) []string
 	buildPeerCommand(index int, dataDirectory string) []string
+	// listMeasurementFiles returns the paths at which a peer may store what it has measured about its link.
+	listMeasurementFiles(dataDirectory string) []string
 	// fetchCounters returns a gateway's own counters by name.
 	fetchCounters(ctx context.Context, gatewayIndex int) (map[string]float64, error)
 	// initialize runs on every host, between the start of the coordinators and that of the gateways.
