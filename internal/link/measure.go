@@ -64,7 +64,11 @@ func (u *Uplink) MeasureCapacity(ctx context.Context) bool {
 	}
 	u.isMeasuring = true
 	initialCount := u.controller.GetUpdateCount()
+	probed := slices.Clone(u.conns[:min(len(u.conns), maxPaddedConns)])
 	u.mu.Unlock()
+	for _, conn := range probed {
+		conn.sendProbe() // It shows whether the queue is empty at the start.
+	}
 	var paddedTime time.Duration
 	sentBytes, isUpdated := 0, false
 	for start := time.Now(); !isUpdated && time.Since(start) < maxPaddingTime; {

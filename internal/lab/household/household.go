@@ -88,6 +88,8 @@ type Result struct {
 	PaddingBytes int64 `json:"padding_bytes"`
 	// Utilization is the share that reached the gateways as TCP payload.
 	Utilization float64 `json:"utilization"`
+	// DownlinkUtilization is the share of the downlink that carried IP bytes.
+	DownlinkUtilization float64 `json:"downlink_utilization"`
 	// The delays are those of the modem's queues.
 	UplinkDelayP95Ms   int64 `json:"uplink_delay_p95_ms"`
 	DownlinkDelayP95Ms int64 `json:"downlink_delay_p95_ms"`
@@ -102,12 +104,12 @@ type Report []Result
 // WriteSummary writes a table.
 func (r Report) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tused\tup p95\tdown p95\tping p99\tphoto p50\tphoto p99")
+	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tup used\tup p95\tdown used\tdown p95\tping p99\tphoto p50\tphoto p99")
 	for _, row := range r {
-		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%d\t%d\t%d\t%d\n",
+		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%.0f%%\t%d\t%d\t%d\t%d\n",
 			row.Scenario, row.UplinkMbits, row.RoundTripMs, 100*row.LossRate, row.Pacer, 100*row.FirstEstimate, 100*row.LastEstimate,
-			float64(row.PaddingBytes)/1e6, 100*row.Utilization, row.UplinkDelayP95Ms, row.DownlinkDelayP95Ms,
-			row.PingP99Ms, row.PhotoP50Ms, row.PhotoP99Ms)
+			float64(row.PaddingBytes)/1e6, 100*row.Utilization, row.UplinkDelayP95Ms,
+			100*row.DownlinkUtilization, row.DownlinkDelayP95Ms, row.PingP99Ms, row.PhotoP50Ms, row.PhotoP99Ms)
 	}
 	return table.Flush()
 }

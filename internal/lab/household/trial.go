@@ -2,7 +2,6 @@ package household
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -98,6 +97,7 @@ func (t *trial) measureScenario(result *Result, rate float64) error {
 	syncutil.Sleep(t.ctx, t.options.Duration)
 	traffic := t.home.TakeStatistics()
 	result.Utilization = float64(t.receivedBytes.Load()) / traffic.Uplink.Duration.Seconds() / rate
+	result.DownlinkUtilization = float64(traffic.Downlink.DeliveredBytes) / traffic.Downlink.Duration.Seconds() / float64(t.link.DownlinkBytesPerSecond)
 	result.UplinkDelayP95Ms = traffic.Uplink.GetDelayQuantile(0.95).Milliseconds()
 	result.DownlinkDelayP95Ms = traffic.Downlink.GetDelayQuantile(0.95).Milliseconds()
 	result.LastEstimate = float64(uplink.GetMeasurement().BytesPerSecond) / rate
@@ -105,9 +105,7 @@ func (t *trial) measureScenario(result *Result, rate float64) error {
 }
 
 func (t *trial) connectGateways(uplink *link.Uplink) error {
-	var key crypt.Key
-	_, _ = rand.Read(key[:]) // It never fails.
-	authority := identity.NewAuthority(key)
+	authority := identity.NewAuthority(crypt.NewKey())
 	listener, err := t.listenOnHost()
 	if err != nil {
 		return err

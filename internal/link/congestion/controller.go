@@ -19,6 +19,8 @@ const (
 	cruiseGain = 0.96
 	// minGainStep is the least growth of the gain for each round of feedback.
 	minGainStep = 0.015
+	// maxMeasurementError is the share of the capacity by which a plausible delivery rate can exceed the pacing rate.
+	maxMeasurementError = 0.12
 	// smoothingTime is the time over which delivery rates are averaged.
 	smoothingTime = 250 * time.Millisecond
 	// A rate below outlierShare of the capacity replaces it only if another one confirms it within confirmationTime.
@@ -111,7 +113,7 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 	if restored := restoreShare * c.formerCapacity; restored > c.capacity*c.gain/cruiseGain && now.Sub(c.congestedAt) > restoreDelay {
 		c.capacity, c.gain = restored, cruiseGain
 	}
-	if c.sampledAt = now; sample.Delay < severeDelay {
+	if c.sampledAt = now; sample.Delay < severeDelay+c.getPacketAllowance() {
 		c.emptyQueueAt = now
 	}
 	if c.current.addSample(sample, now); !c.current.isComplete(now) {
@@ -153,7 +155,7 @@ func (c *Controller) isCongestionEvident() bool {
 func (c *Controller) raiseRate() {
 	sustainedRate := c.current.getSustainedRate()
 	if c.previous.byteCount > 0 {
-		both := interval{byteCount: c.previous.byteCount + c.current.byteCount, first: c.previous.first, last: c.current.last}
+		both := interval{orderedBytes: c.previous.orderedBytes + c.current.orderedBytes, first: c.previous.first, last: c.current.last}
 		c.provenRate = max(c.provenRate, both.getSustainedRate())
 	}
 	if c.capacity == 0 || sustainedRate < outlierShare*c.capacity*c.gain {
@@ -228,7 +230,8 @@ func (c *Controller) updateCapacity(e *episode) {
 	capacity, isSaturated := c.GetCapacity()
 	measured := float64(e.byteCount) / e.duration.Seconds()
 	if isSaturated {
-		measured = min(measured, c.capacity*c.gain)
+		// A bound at the pacing rate would cut off only errors upwards, and the capacity would sink with each episode.
+		measured = min(measured, c.capacity*(c.gain+maxMeasurementError))
 	}
 	isConfirmed := c.sampledAt.Sub(c.outlierAt) < confirmationTime && min(measured, c.outlier) > outlierShare*max(measured, c.outlier)
 	switch isOutlier := measured < outlierShare*capacity; {

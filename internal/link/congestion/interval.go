@@ -35,6 +35,8 @@ type interval struct {
 	// byteCount is the bytes that left the modem after first and up to last.
 	byteCount   int
 	first, last progress
+	// orderedBytes is the part of byteCount that was also sent after first.
+	orderedBytes int
 }
 
 // progress is when the newest delivered byte was sent, and when it left the modem.
@@ -57,6 +59,9 @@ func (i *interval) addSample(sample Sample, now time.Time) {
 		i.first = i.last
 	} else {
 		i.byteCount += sample.ByteCount
+		if !sample.SentAt.Before(i.first.sentAt) {
+			i.orderedBytes += sample.ByteCount
+		}
 	}
 }
 
@@ -77,7 +82,7 @@ func (i *interval) getDeliveryRate() float64 { return float64(i.byteCount) / i.g
 
 // getSustainedRate is the lower of the rates of sending and of delivery, which a burst of late answers cannot inflate.
 func (i *interval) getSustainedRate() float64 {
-	return float64(i.byteCount) / max(i.getDuration(), i.last.sentAt.Sub(i.first.sentAt)).Seconds()
+	return float64(i.orderedBytes) / max(i.getDuration(), i.last.sentAt.Sub(i.first.sentAt)).Seconds()
 }
 
 func getLater(a, b time.Time) time.Time {
