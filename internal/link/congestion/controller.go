@@ -50,7 +50,7 @@ type Controller struct {
 	// provenRate is the highest rate without a queue since capacity was set.
 	provenRate float64
 	// gain is the ratio of the pacing rate to capacity outside an episode.
-	gain, window float64
+	gain float64
 	// outlier is an unconfirmed measurement of the capacity.
 	outlier   float64
 	outlierAt time.Time
@@ -121,22 +121,6 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 	}
 	c.current.delay -= c.getPacketAllowance()
 	switch {
-	case c.capacity > 0 && c.episode == nil:
-		// LEDBAT (RFC 6817), paced: the window changes in proportion to the distance from a target delay.
-		const targetDelay = 15 * time.Millisecond
-		roundTrip := (c.current.baseRoundTrip + c.current.delay + c.getPacketAllowance()).Seconds()
-		if c.window == 0 {
-			c.window = c.capacity * c.current.baseRoundTrip.Seconds()
-		}
-		offTarget := (targetDelay - c.current.delay).Seconds() / targetDelay.Seconds()
-		isTested := c.current.getSustainedRate() >= outlierShare*c.capacity*c.gain
-		if offTarget > 0 && isTested || offTarget < 0 && c.current.isDelayReliable() {
-			c.window = max(c.window+min(offTarget, 1)*float64(c.current.byteCount)*packetSize/c.window, 2*packetSize)
-		}
-		if c.current.delay < mildDelay || c.current.isDelayReliable() {
-			c.gain = max(c.window/roundTrip/c.capacity, minShare)
-		}
-		c.congestedAt = now
 	case c.current.delay < mildDelay && c.episode != nil:
 		c.endEpisode()
 	case c.current.delay < mildDelay:
