@@ -114,9 +114,6 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 	}
 	c.handlerContext = context.WithValue(context.Background(), connKey{}, c)
 	transport.isBatching = true
-	if options.Uplink != nil {
-		c.share.wake = make(chan struct{}, 1)
-	}
 	if options.IdleTimeout > 0 {
 		c.mu.Lock()
 		c.keepalive = time.AfterFunc(options.IdleTimeout/silentTicksBeforeClose, c.checkKeepalive)
@@ -125,14 +122,24 @@ func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 	if options.SendDelay > 0 {
 		c.startSendDelay()
 	}
-	if options.Uplink != nil && options.Uplink.isAdaptive {
-		c.markers = make(map[uint32]marker)
-		options.Uplink.attach(c)
+	if options.Uplink != nil {
+		c.mu.Lock()
+		c.attachUplinkLocked(options.Uplink)
+		c.mu.Unlock()
 	}
 	if options.OnOpen != nil {
 		options.OnOpen(c)
 	}
 	return c
+}
+
+func (c *Conn) attachUplinkLocked(uplink *Uplink) {
+	c.options.Uplink, c.share.wake = uplink, make(chan struct{}, 1)
+	if uplink.isAdaptive {
+		c.markers = make(map[uint32]marker)
+		uplink.attach(c)
+		c.sendProbeLocked() // The first sample of the path precedes any data.
+	}
 }
 
 // run reads frames until the connection closes, then waits for the writer and the handlers.

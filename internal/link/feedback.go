@@ -19,6 +19,8 @@ const (
 	minProbeSpacingBytes = 8 << 10
 	// slowStartRoundTrips is the time after which a busy connection's congestion window has grown to fit the link.
 	slowStartRoundTrips = 12
+	// maxUnpacedBytes is how far a connection may exceed its estimated window while the capacity is unknown.
+	maxUnpacedBytes = 1 << 20
 	// Probes stop after probeTimeout without progress of bulk data.
 	probeTimeout = 2 * time.Second
 )
@@ -54,12 +56,15 @@ func (f *flow) checkWindow(rate float64, now time.Time) (isStalled, isBlocked bo
 	return markedBytes > f.path.GetWindow(now), markedBytes > pathBytes && f.isInSlowStart(now)
 }
 
-// attach adds a connection, and samples its path before it carries data.
+// isOverbuffered reports whether an unpaced connection must wait for an answer. A proxy may accept any amount of data.
+func (f *flow) isOverbuffered(now time.Time) bool {
+	return f.path.HasSample() && f.unacknowledgedBytes > maxUnpacedBytes+f.path.GetWindow(now) && now.Sub(f.markedAt) < maxUplinkDelay
+}
+
 func (u *Uplink) attach(conn *Conn) {
 	u.mu.Lock()
+	defer u.mu.Unlock()
 	u.conns = append(u.conns, conn)
-	u.mu.Unlock()
-	conn.sendProbe()
 }
 
 func (u *Uplink) detach(conn *Conn) {
@@ -131,6 +136,9 @@ func (u *Uplink) finishMarker(share *uplinkShare, sample marker, timestamp time.
 		u.controller.AddSample(sample, now)
 	default:
 		share.hasValidBase = !u.controller.IsCongested(now)
+	}
+	if u.rate == 0 {
+		share.signal()
 	}
 	u.signalNextWaiter(now)
 }

@@ -48,6 +48,10 @@ func (c *Conn) markBatchLocked(next *batch, now time.Time) {
 func (c *Conn) sendProbe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sendProbeLocked()
+}
+
+func (c *Conn) sendProbeLocked() {
 	if c.canSendMarkerLocked() {
 		c.queue.control = c.appendMarkerLocked(c.queue.control, c.options.Uplink.startProbe(&c.share, time.Now()))
 		c.startWriterLocked()
@@ -55,6 +59,10 @@ func (c *Conn) sendProbe() {
 }
 
 func (c *Conn) answerMarkerLocked(callID uint32) error {
+	if c.options.Uplink == nil {
+		// The remote side is behind a modem, whose other direction also has a queue.
+		c.attachUplinkLocked(NewUplink(0))
+	}
 	return c.respondUrgentlyLocked(callID, CodeOK, binary.BigEndian.AppendUint64(nil, uint64(readClock())))
 }
 

@@ -126,12 +126,15 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 	defer u.mu.Unlock()
 	u.refillTokens(now)
 	if isLocal := share.path.IsLocal(); u.rate == 0 || isLocal && u.limit == 0 {
-		budget := maxBatchSize
-		if u.isAdaptive && !isLocal {
-			budget = quantaPerMarker * u.quantum
-		}
-		fill(budget, true)
 		u.removeWaiter(share, now)
+		budget, allowBulk := maxBatchSize, true
+		if u.isAdaptive && !isLocal {
+			budget, allowBulk = quantaPerMarker*u.quantum, !share.isOverbuffered(now)
+		}
+		if !allowBulk && !waiting.urgent {
+			return maxUplinkDelay
+		}
+		fill(budget, allowBulk)
 		return 0
 	}
 	share.isBackground, share.deadline = !waiting.foreground, waiting.deadline

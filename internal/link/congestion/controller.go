@@ -239,7 +239,8 @@ func (c *Controller) updateCapacity(e *episode) {
 		c.outlier, c.outlierAt = measured, c.sampledAt
 	case isOutlier, !isSaturated, outlierShare*measured > c.capacity:
 		c.SetCapacity(measured)
-	case e.isSevere || c.gain > cruiseGain+minGainStep:
+	case e.isSevere, c.gain > cruiseGain+minGainStep, measured < cruiseGain*c.gain*c.capacity:
+		// The remaining case is jitter, in which the delivery rate merely repeats the pacing rate.
 		weight := min(e.duration.Seconds()/(2*smoothingTime.Seconds()), 0.5)
 		c.SetCapacity(max(c.capacity+weight*(measured-c.capacity), min(measured, c.provenRate)))
 	}

@@ -1,0 +1,138 @@
+package congestion
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const modelStep = 10 * time.Millisecond
+
+// modem is a fluid model of a link whose sender has a backlog, and sends a marker in each step.
+type modem struct {
+	controller Controller
+	now        time.Time
+	roundTrip  time.Duration
+	// otherShare is the household's traffic, which does not adapt.
+	capacity, otherShare, queuedBytes float64
+	// drawExtraDelay, if set, returns a delay that does not depend on the sender.
+	drawExtraDelay func() time.Duration
+	pending        []Sample
+}
+
+func drawModem(t *rapid.T) *modem {
+	m := &modem{
+		now:       time.Unix(1, 0),
+		capacity:  125e3 * rapid.Float64Range(1, 500).Draw(t, "mbits"),
+		roundTrip: time.Duration(rapid.IntRange(20, 120).Draw(t, "roundTripMs")) * time.Millisecond,
+	}
+	m.simulateSending(10 * time.Second)
+	return m
+}
+
+func (m *modem) simulateSending(duration time.Duration) (utilization float64, delayP95 time.Duration) {
+	var delays []time.Duration
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(modelStep) {
+		for len(m.pending) > 0 && m.now.Sub(m.pending[0].SentAt) >= m.roundTrip+m.pending[0].Delay {
+			m.controller.AddSample(m.pending[0], m.now)
+			m.pending = m.pending[1:]
+		}
+		rate := 2 * m.capacity // TCP's slow start is no faster.
+		if paced := m.controller.GetRate(m.now); paced > 0 {
+			rate = min(rate, paced)
+		}
+		utilization += rate / m.capacity * float64(modelStep) / float64(duration)
+		m.queuedBytes = max(m.queuedBytes+(rate-(1-m.otherShare)*m.capacity)*modelStep.Seconds(), 0)
+		delay := time.Duration(m.queuedBytes / m.capacity * float64(time.Second))
+		if delays = append(delays, delay); m.drawExtraDelay != nil {
+			delay += m.drawExtraDelay()
+		}
+		m.pending = append(m.pending, Sample{SentAt: m.now, Delay: delay, BaseRoundTrip: m.roundTrip, ByteCount: int(rate * modelStep.Seconds())})
+	}
+	slices.Sort(delays)
+	return utilization, delays[len(delays)*95/100]
+}
+
+func (m *modem) requireSending(t *rapid.T, duration time.Duration, minUtilization float64, maxDelay time.Duration) {
+	t.Helper()
+	if utilization, delay := m.simulateSending(duration); utilization < minUtilization || delay > maxDelay {
+		t.Fatalf("utilization is %.2f and the p95 delay is %v; expected at least %.2f and at most %v", utilization, delay, minUtilization, maxDelay)
+	}
+}
+
+func TestControllerFollowsCapacityWithShortQueue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawModem(t)
+		m.requireSending(t, 30*time.Second, 0.9, 30*time.Millisecond)
+		m.capacity = max(m.capacity*rapid.Float64Range(0.1, 10).Draw(t, "factor"), 125e3)
+		m.simulateSending(10 * time.Second)
+		m.requireSending(t, time.Minute, 0.9, 30*time.Millisecond)
+		if capacity, isSaturated := m.controller.GetCapacity(); !isSaturated || math.Abs(capacity/m.capacity-1) > 0.1 {
+			t.Fatalf("capacity is %.0f, %v; expected %.0f, true", capacity, isSaturated, m.capacity)
+		}
+	})
+}
+
+func TestControllerYieldsToStandingQueueAndRecovers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawModem(t)
+		m.now = m.now.Add(time.Minute)
+		m.pending, m.drawExtraDelay = nil, func() time.Duration { return 300 * time.Millisecond }
+		m.simulateSending(5 * time.Second)
+		if utilization, _ := m.simulateSending(time.Minute); utilization < 0.03 || utilization > 0.11 {
+			t.Fatalf("utilization behind a standing queue is %.3f; expected 0.03 to 0.11", utilization)
+		}
+		m.drawExtraDelay = nil
+		m.simulateSending(time.Second)
+		m.requireSending(t, time.Second, 0.85, 40*time.Millisecond)
+	})
+}
+
+func TestControllerLeavesRoomForCallAndRestoresCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawModem(t)
+		m.otherShare = 0.4
+		m.simulateSending(15 * time.Second)
+		m.requireSending(t, time.Minute, 0.5, 40*time.Millisecond)
+		m.now, m.otherShare, m.pending = m.now.Add(time.Minute), 0, nil
+		m.requireSending(t, time.Second, 0.8, 30*time.Millisecond)
+	})
+}
+
+func TestSchedulingNoiseDoesNotThrottle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m, random := drawModem(t), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		m.drawExtraDelay = func() time.Duration { return time.Duration(random.ExpFloat64() * float64(8*time.Millisecond)) }
+		m.requireSending(t, time.Minute, 0.85, 40*time.Millisecond)
+	})
+}
+
+func TestPathSeparatesDirectionsDespiteClockDrift(t *testing.T) {
+	const roundTrip, queueDelay = 40 * time.Millisecond, 100 * time.Millisecond
+	for _, clockRate := range []float64{0.9998, 1.0002} {
+		var path Path
+		var elapsed time.Duration
+		samplePath := func(forward, backward time.Duration) time.Duration {
+			elapsed += time.Second
+			sentAt, timestamp := time.Unix(1, 0).Add(elapsed), time.Hour+time.Duration(clockRate*float64(elapsed+forward))
+			return path.AddSample(sentAt, sentAt.Add(roundTrip+forward+backward), timestamp, 0)
+		}
+		for range 3600 {
+			samplePath(0, 0)
+		}
+		forward, backward := samplePath(queueDelay, 0), samplePath(0, queueDelay)
+		if (forward-queueDelay).Abs() > time.Millisecond || backward > time.Millisecond {
+			t.Errorf("clock rate %v: queues in the two directions gave %v and %v; expected %v and 0", clockRate, forward, backward, queueDelay)
+		}
+		for range 2*basePeriod/time.Second + 2 {
+			samplePath(queueDelay, 0)
+		}
+		if delay := samplePath(queueDelay, 0); delay != 0 {
+			t.Errorf("clock rate %v: a longer route still counts as a delay of %v", clockRate, delay)
+		}
+	}
+}
