@@ -46,14 +46,18 @@ func (f *flow) isInSlowStart(now time.Time) bool {
 }
 
 // checkWindow reports whether further bytes would probably wait in the kernel, and whether they must not be sent: slow
-// start releases what has waited at twice the link's rate, so it gets no more than fills the path.
+// start releases what has waited at twice the link's rate, so only one marker's worth may wait.
 func (f *flow) checkWindow(rate float64, now time.Time) (isStalled, isBlocked bool) {
 	markedBytes := f.unacknowledgedBytes - f.unmarkedBytes
 	if f.path.IsLocal() {
 		return false, false
 	}
-	pathBytes := max(int(rate*(f.path.GetBaseRoundTrip()+quantaPerMarker*quantumDuration).Seconds()), maxUnqueuedBytes)
-	return markedBytes > f.path.GetWindow(now), markedBytes > pathBytes && f.isInSlowStart(now)
+	window, pathBytes := f.path.GetWindow(now), int(rate*f.path.GetBaseRoundTrip().Seconds())
+	if rate < congestion.FastRate {
+		pathBytes = min(pathBytes, window) // It costs a round trip or two if TCP has kept a larger window.
+	}
+	limit := max(pathBytes+int(rate*(quantaPerMarker*quantumDuration).Seconds()), maxUnqueuedBytes)
+	return markedBytes > window, markedBytes > limit && f.isInSlowStart(now)
 }
 
 // isOverbuffered reports whether an unpaced connection must wait for an answer. A proxy may accept any amount of data.

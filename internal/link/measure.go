@@ -14,6 +14,8 @@ const (
 	maxPaddingTime  = 6 * time.Second
 	maxPaddedConns  = 4
 	paddingSize     = 4 << 10
+	// Up to paddingGain round trips of padding are in flight, which bounds the queue that it causes.
+	paddingGain = 3
 	// minMeasuredTime is the least time of padding after which a link that was never full has a usable lower bound.
 	minMeasuredTime = maxPaddingTime / 2
 )
@@ -102,7 +104,7 @@ func (u *Uplink) listFreeWindows(now time.Time) map[*Conn]int {
 	windows := make(map[*Conn]int)
 	for _, conn := range u.conns {
 		if share := &conn.share; share.hasValidBase && !share.path.IsLocal() && len(windows) < maxPaddedConns {
-			windows[conn] = 2*(paddingSize+int(share.path.GetRecentBytes(now))) - share.unacknowledgedBytes
+			windows[conn] = 2*paddingSize + int(paddingGain*share.path.GetRecentBytes(now)) - share.unacknowledgedBytes
 		}
 	}
 	return windows

@@ -60,7 +60,7 @@ func checkUplink(t *testing.T, rate int64, duration time.Duration) {
 	foreground, background := float64(deliveredBytes[0].Load()), float64(deliveredBytes[1].Load())
 	limit := float64(rate) * duration.Seconds()
 	t.Logf("payloads used %.1f%% of the rate, %.1f%% of that in the background", (foreground+background)/limit*100, background/(foreground+background)*100)
-	if total := foreground + background; total < 0.93*limit || total > limit+2*uplink.burst {
+	if total := foreground + background; total < 0.93*limit || total > limit+2*max(float64(rate)*burstDuration.Seconds(), 2*segmentSize) {
 		t.Errorf("delivered %.0f bytes; the limit is %.0f", total, limit)
 	}
 	if background == 0 || background > foreground/5 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestStoredUplinkIsReportedUpToLimit(t *testing.T) {

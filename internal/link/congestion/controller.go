@@ -13,6 +13,8 @@ const (
 	// From mildDelay, a link that runs near its capacity is full. Below severeDelay, other delay counts as noise.
 	mildDelay   = 8 * time.Millisecond
 	severeDelay = 20 * time.Millisecond
+	// maxFastKernelWait is the time that a connection of a fast link needs for the kernel's unsent bytes.
+	maxFastKernelWait = 80 * time.Millisecond
 	// drainTime is the time in which the rate aims to empty the queue. It exceeds the feedback's delay.
 	drainTime = 400 * time.Millisecond
 	// cruiseGain is the share of the capacity at which sending resumes after congestion.
@@ -39,6 +41,10 @@ const (
 	packetSize      = 1400
 )
 
+// FastRate is the rate from which TCP's window, and not the modem, usually limits a connection. Such a link is rarely
+// full, so a false alarm costs more than a short queue.
+const FastRate = 4e6
+
 // Controller computes a pacing rate from samples. Rates are in bytes per second. The zero value does not limit the rate.
 type Controller struct {
 	// capacity is the delivery rate of the full link, or 0 if it was never full.
@@ -56,9 +62,10 @@ type Controller struct {
 	outlierAt time.Time
 
 	current, previous interval
-	// emptyQueueAt is the time of the last sample without a severe delay.
-	sampledAt, emptyQueueAt, congestedAt time.Time
-	episode                              *episode
+	// hasSeenEmptyQueue is set if a sample since the last idle period had no severe delay.
+	hasSeenEmptyQueue      bool
+	sampledAt, congestedAt time.Time
+	episode                *episode
 }
 
 // episode is a period in which the modem has a queue.
@@ -108,13 +115,13 @@ func (c *Controller) GetRate(now time.Time) float64 {
 func (c *Controller) AddSample(sample Sample, now time.Time) {
 	if now.Sub(c.sampledAt) > feedbackTimeout {
 		c.endEpisode()
-		c.current, c.previous = interval{}, interval{}
+		c.current, c.previous, c.hasSeenEmptyQueue = interval{}, interval{}, false
 	}
 	if restored := restoreShare * c.formerCapacity; restored > c.capacity*c.gain/cruiseGain && now.Sub(c.congestedAt) > restoreDelay {
 		c.capacity, c.gain = restored, cruiseGain
 	}
 	if c.sampledAt = now; sample.Delay < severeDelay+c.getPacketAllowance() {
-		c.emptyQueueAt = now
+		c.hasSeenEmptyQueue = true
 	}
 	if c.current.addSample(sample, now); !c.current.isComplete(now) {
 		return
@@ -125,7 +132,7 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 		c.endEpisode()
 	case c.current.delay < mildDelay:
 		c.raiseRate()
-	case !c.current.isDelayReliable():
+	case !c.isDelayReliable(&c.current):
 	case c.episode != nil || c.isCongestionEvident():
 		c.lowerRate()
 	}
@@ -145,10 +152,19 @@ func (c *Controller) getPacketAllowance() time.Duration {
 	return max(time.Duration(packetSize/max(capacity, minRate)*float64(time.Second))-mildDelay*3/4, 0)
 }
 
+// isDelayReliable reports whether an interval's delay is that of the modem. Waits in the kernel differ widely between
+// connections.
+func (c *Controller) isDelayReliable(i *interval) bool {
+	if capacity, _ := c.GetCapacity(); capacity >= FastRate && i.delay < maxFastKernelWait {
+		return i.hasDirectSample
+	}
+	return i.hasDirectSample || i.hasSteadySample && i.maxDelay < i.delay*3/2+severeDelay
+}
+
 // isCongestionEvident requires more evidence when the delay is unexpected, because a busy machine also causes delay.
 func (c *Controller) isCongestionEvident() bool {
 	isNearCapacity := c.capacity > 0 && c.current.getDeliveryRate() >= outlierShare*c.capacity
-	return isNearCapacity || c.previous.isDelayReliable() && min(c.previous.delay, c.current.delay) >= severeDelay
+	return isNearCapacity || c.isDelayReliable(&c.previous) && min(c.previous.delay, c.current.delay) >= severeDelay
 }
 
 // raiseRate follows an interval without a queue. The gain grows slowly near the capacity, and faster beyond it.
@@ -175,7 +191,7 @@ func (c *Controller) lowerRate() {
 	isSevere := c.current.delay >= severeDelay
 	capacity, _ := c.GetCapacity()
 	if c.episode == nil {
-		c.episode = &episode{rate: max(capacity, c.current.getDeliveryRate()), isForeign: c.sampledAt.Sub(c.emptyQueueAt) > feedbackTimeout}
+		c.episode = &episode{rate: max(capacity, c.current.getDeliveryRate()), isForeign: !c.hasSeenEmptyQueue}
 		if c.previous.delay >= severeDelay && !c.previous.hasIdleTime {
 			c.episode.addInterval(&c.previous)
 		}

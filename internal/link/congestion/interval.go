@@ -71,11 +71,6 @@ func (i *interval) isComplete(now time.Time) bool {
 		now.Sub(i.startedAt) >= minIntervalDuration/2
 }
 
-// isDelayReliable reports whether delay is that of the modem. Waits in the kernel differ widely between connections.
-func (i *interval) isDelayReliable() bool {
-	return i.hasDirectSample || i.hasSteadySample && i.maxDelay < i.delay*3/2+severeDelay
-}
-
 func (i *interval) getDuration() time.Duration { return i.last.departedAt.Sub(i.first.departedAt) }
 
 func (i *interval) getDeliveryRate() float64 { return float64(i.byteCount) / i.getDuration().Seconds() }
