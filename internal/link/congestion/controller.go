@@ -255,6 +255,8 @@ func (c *Controller) updateCapacity(e *episode) {
 		c.outlier, c.outlierAt = measured, c.sampledAt
 	case isOutlier, !isSaturated, outlierShare*measured > c.capacity:
 		c.SetCapacity(measured)
+	case !e.isSevere && c.capacity >= FastRate && measured < c.capacity:
+		// One interval of a busy machine is inexact, and the short bursts of a fast link would not correct the error.
 	case e.isSevere, c.gain > cruiseGain+minGainStep, measured < cruiseGain*c.gain*c.capacity:
 		// The remaining case is jitter, in which the delivery rate merely repeats the pacing rate.
 		weight := min(e.duration.Seconds()/(2*smoothingTime.Seconds()), 0.5)
