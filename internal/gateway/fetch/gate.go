@@ -104,11 +104,12 @@ func (t *transfer) checkStarvation(now time.Time) error {
 	if !isStarved {
 		return nil
 	}
-	delta := 1.0
-	if t.wasStarved {
-		delta = 0
+	// An idle holder can be slow too, as while its disk spins up. That is no sign of an overload.
+	delta := 0.0
+	if !t.wasStarved && slices.ContainsFunc(t.holders, func(h holder) bool { return h.IsBusy }) {
+		delta, t.wasStarved = 1, true
 	}
-	if t.wasStarved = true; !t.gate.addPressure(now, delta) {
+	if !t.gate.addPressure(now, delta) {
 		return nil
 	}
 	t.Metrics.Refusals.Inc()

@@ -137,7 +137,10 @@ func (t *transfer) planRequests(now time.Time) bool {
 		t.hedgeLateChunks(now)
 	}
 	for index := range t.holders {
-		if h := &t.holders[index]; len(h.requests) > 0 && !h.isExpired {
+		h := &t.holders[index]
+		// A failure would waste the earlier chunks, so the range waits for a holder that may be reconnecting.
+		awaitsRetry := (t.hasBegun || t.IsContinuation) && h.failureCount < maxHolderAttempts && now.Sub(h.failedAt) < holderRetryInterval
+		if len(h.requests) > 0 && !h.isExpired || awaitsRetry {
 			return true
 		}
 	}
