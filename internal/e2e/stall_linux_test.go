@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,34 +42,49 @@ func startProxiedCluster(t *testing.T, cacheBytes int64) *proxiedCluster {
 	return c
 }
 
-// listDirections returns both directions of every connection to a gateway, once peerCount peers have two links each.
-func (c *proxiedCluster) listDirections(peerCount int) (directions []*livenesstest.Gate) {
+// countConnections returns the connections to all gateways: two home links and a data link of each peer, and one to each
+// gateway from the other two and from the coordinator.
+func countConnections(peerCount int) int { return 3*peerCount + 9 }
+
+// refreshConnections replaces the elements that are nil or closed, as a data link is after a stall. It calls
+// requestDataLinks until as many connections are open as there are elements.
+func (c *proxiedCluster) refreshConnections(connections []*livenesstest.Connection, requestDataLinks func() error) {
+	var open []*livenesstest.Connection
 	c.waitUntil(func() error {
-		directions = nil
+		open = nil
 		for _, proxy := range c.proxies {
-			for _, connection := range proxy.ListConnections() {
-				directions = append(directions, &connection.ToClient, &connection.ToBackend)
-			}
+			open = append(open, proxy.ListConnections()...)
 		}
-		// Each gateway is also dialed by the other two and by the coordinator.
-		if expected := 2*peerCount + 9; len(directions) != 2*expected {
-			return fmt.Errorf("the gateways have %d connections; expected %d", len(directions)/2, expected)
+		if len(open) != len(connections) {
+			return errors.Join(fmt.Errorf("the gateways have %d connections; expected %d", len(open), len(connections)), requestDataLinks())
 		}
 		return nil
 	})
-	return directions
+	added := slices.DeleteFunc(slices.Clone(open), func(connection *livenesstest.Connection) bool { return slices.Contains(connections, connection) })
+	for index, connection := range connections {
+		if !slices.Contains(open, connection) {
+			connections[index], added = added[0], added[1:]
+		}
+	}
 }
 
-// stallEachDirection runs requestCount concurrent requests while each direction in turn delivers nothing.
-func (c *proxiedCluster) stallEachDirection(directions []*livenesstest.Gate, requestCount int, sendRequest func(index int) error) {
+// stallEachDirection runs requestCount concurrent requests while each direction of each connection in turn delivers
+// nothing. Each call of sendRequest gets the next index.
+func (c *proxiedCluster) stallEachDirection(peerCount, requestCount int, sendRequest func(index int) error) {
 	var durations []time.Duration
-	for directionIndex, direction := range directions {
+	var sentCount atomic.Int64
+	sendNextRequest := func() error { return sendRequest(int(sentCount.Add(1) - 1)) }
+	connections := make([]*livenesstest.Connection, countConnections(peerCount))
+	for directionIndex := range 2 * len(connections) {
+		c.refreshConnections(connections, sendNextRequest)
+		connection := connections[directionIndex/2]
+		direction := [2]*livenesstest.Gate{&connection.ToClient, &connection.ToBackend}[directionIndex%2]
 		time.Sleep(200 * time.Millisecond) // Lets the last stalled route become preferred again.
 		direction.Pause()
 		start := time.Now()
 		var requests errgroup.Group
-		for index := range requestCount {
-			requests.Go(func() error { return sendRequest(directionIndex*requestCount + index) })
+		for range requestCount {
+			requests.Go(sendNextRequest)
 		}
 		if err := requests.Wait(); err != nil {
 			c.t.Errorf("with direction %d stalled, a request failed within %v: %v", directionIndex, time.Since(start), err)
@@ -86,11 +103,15 @@ func TestReadFromOnlyHolderSurvivesAnyStalledConnection(t *testing.T) {
 			c := startProxiedCluster(t, cacheBytes)
 			gateways := c.connectEachGateway()
 			var files []testFile
-			for range readsPerStall * len(c.listDirections(3)) {
+			// A third of the files is for the reads that reopen the data link.
+			for range readsPerStall * 3 * countConnections(1) {
 				files = append(files, c.upload(makeContent(20_000)))
 			}
 			c.forNodes(c.KillNode, c.listNodes(localcluster.RolePeer)[1:]...)
-			c.stallEachDirection(c.listDirections(1), readsPerStall, func(index int) error {
+			c.stallEachDirection(1, readsPerStall, func(index int) error {
+				if index >= len(files) {
+					return fmt.Errorf("all %d uncached files were read", len(files))
+				}
 				return c.checkReadThrough(gateways[index%len(gateways)], files[index])
 			})
 		})
@@ -100,7 +121,7 @@ func TestReadFromOnlyHolderSurvivesAnyStalledConnection(t *testing.T) {
 func TestUploadThatNeedsEveryPeerSurvivesAnyStalledConnection(t *testing.T) {
 	c := startProxiedCluster(t, -1)
 	gateways := c.connectEachGateway()
-	c.stallEachDirection(c.listDirections(3), len(gateways), func(index int) error {
+	c.stallEachDirection(3, len(gateways), func(index int) error {
 		_, err := gateways[index%len(gateways)].PutBytes(t.Context(), makeContent(2*wire.PartSize+1))
 		return err
 	})
