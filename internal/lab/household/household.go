@@ -96,6 +96,9 @@ type Result struct {
 	PingP99Ms          int64 `json:"ping_p99_ms"`
 	PhotoP50Ms         int64 `json:"photo_p50_ms"`
 	PhotoP99Ms         int64 `json:"photo_p99_ms"`
+	// LatePhotoCount of the PhotoCount photos passed their deadline.
+	PhotoCount     int   `json:"photo_count"`
+	LatePhotoCount int64 `json:"late_photo_count"`
 }
 
 // Report is the results in the order of the grid.
@@ -104,12 +107,12 @@ type Report []Result
 // WriteSummary writes a table.
 func (r Report) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tup used\tup p95\tdown used\tdown p95\tping p99\tphoto p50\tphoto p99")
+	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tup used\tup p95\tdown used\tdown p95\tping p99\tphoto p50\tphoto p99\tlate")
 	for _, row := range r {
-		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%.0f%%\t%d\t%d\t%d\t%d\n",
+		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%.0f%%\t%d\t%d\t%d\t%d\t%d/%d\n",
 			row.Scenario, row.UplinkMbits, row.RoundTripMs, 100*row.LossRate, row.Pacer, 100*row.FirstEstimate, 100*row.LastEstimate,
 			float64(row.PaddingBytes)/1e6, 100*row.Utilization, row.UplinkDelayP95Ms,
-			100*row.DownlinkUtilization, row.DownlinkDelayP95Ms, row.PingP99Ms, row.PhotoP50Ms, row.PhotoP99Ms)
+			100*row.DownlinkUtilization, row.DownlinkDelayP95Ms, row.PingP99Ms, row.PhotoP50Ms, row.PhotoP99Ms, row.LatePhotoCount, row.PhotoCount)
 	}
 	return table.Flush()
 }

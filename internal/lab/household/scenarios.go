@@ -102,6 +102,7 @@ func (t *trial) startPhotos(share float64) {
 			t.tasks.Go(func() {
 				defer t.photos.recordSince(time.Now())
 				deadline := time.Second + 2*time.Duration(size)*time.Microsecond
+				defer time.AfterFunc(deadline, func() { t.latePhotoCount.Add(1) }).Stop()
 				var requests sync.WaitGroup
 				for rest := size; rest > 0; rest -= requestSize {
 					requests.Go(func() { t.readBytes(t.ctx, conn, min(rest, requestSize), deadline) })

@@ -37,9 +37,9 @@ type trial struct {
 	home    *homelink.Home
 	link    homelink.Link
 	// conns are the gateways' ends.
-	conns         []*link.Conn
-	receivedBytes atomic.Int64
-	pings, photos latencyLog
+	conns                         []*link.Conn
+	receivedBytes, latePhotoCount atomic.Int64
+	pings, photos                 latencyLog
 }
 
 type latencyLog struct {
@@ -74,6 +74,7 @@ func runTrial(ctx context.Context, network *homelink.Network, options *Options, 
 	if err := context.Cause(t.ctx); !errors.Is(err, errFinished) {
 		return fmt.Errorf("scenario %s at %g Mbit/s: %w", result.Scenario, result.UplinkMbits, err)
 	}
+	result.PhotoCount, result.LatePhotoCount = len(t.photos.latencies), t.latePhotoCount.Load()
 	result.PingP99Ms, result.PhotoP50Ms, result.PhotoP99Ms = t.pings.getQuantileMs(0.99), t.photos.getQuantileMs(0.5), t.photos.getQuantileMs(0.99)
 	return nil
 }
