@@ -59,8 +59,12 @@ func SelectRange(header string, size int64) (selected Range, status int) {
 // IsPlayerRange reports whether a request's "bytes=N-" may be answered with a prefix, since no body starts before all
 // of it is verified. RFC 9110, section 15.3.7, allows that, and media players request the rest. Download tools take
 // the response for the whole remainder, so only a browser's media element or the parameter player=true qualifies.
+// FFmpeg's programs stop at the prefix too, with exit code 0, so their default User-Agent never qualifies.
 func IsPlayerRange(request *http.Request) bool {
-	if !strings.HasSuffix(request.Header.Get("Range"), "-") {
+	// Chromium's HTTP cache rewrites a player's "bytes=N-" to end at the next cached byte, or at the end of the file.
+	ranges, userAgent := request.Header.Get("Range"), request.UserAgent()
+	isOpenEnded := strings.HasSuffix(ranges, "-") || ranges != "" && strings.Contains(userAgent, "Chrome/")
+	if !isOpenEnded || strings.HasPrefix(userAgent, "Lavf/") {
 		return false
 	}
 	destination := request.Header.Get("Sec-Fetch-Dest")

@@ -2,6 +2,7 @@ package httpheader
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 )
 
@@ -16,4 +17,25 @@ func FuzzSelectRange(f *testing.F) {
 			t.Errorf("range %q of %d bytes is %+v", header, size, selected)
 		}
 	})
+}
+
+func TestIsPlayerRange(t *testing.T) {
+	for _, test := range []struct {
+		target, ranges, userAgent string
+		expected                  bool
+	}{
+		{"/?player=true", "bytes=5-", "libmpv", true},
+		{"/?player=true", "bytes=5-", "Lavf/59.27.100", false},
+		{"/?player=true", "bytes=5-9", "Mozilla/5.0 Safari/605.1", false},
+		{"/?player=true", "bytes=5-9", "Mozilla/5.0 Chrome/156.0 Safari/537.36", true},
+		{"/?player=true&partNumber=1", "", "Chrome/156.0", false},
+		{"/", "bytes=5-9", "Chrome/156.0", false},
+		{"/", "bytes=5-", "libmpv", false},
+	} {
+		request := httptest.NewRequest(http.MethodGet, test.target, nil)
+		request.Header = http.Header{"Range": {test.ranges}, "User-Agent": {test.userAgent}}
+		if actual := IsPlayerRange(request); actual != test.expected {
+			t.Errorf("IsPlayerRange is %t for %+v", actual, test)
+		}
+	}
 }
