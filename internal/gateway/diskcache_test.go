@@ -155,3 +155,37 @@ func TestDeclaredUploadLengthReservesNoDisk(t *testing.T) {
 		uploads.Wait()
 	})
 }
+
+func TestDamagedResponseWaitsForHolderToReconnect(t *testing.T) {
+	for outageTime, expected := range map[time.Duration]error{5 * time.Second: nil, time.Hour: ErrUnavailable} {
+		t.Run(outageTime.String(), func(t *testing.T) {
+			config := Config{CacheDirectory: t.TempDir()}
+			runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+				file := c.addFile(1, maxBufferedBytes+1, 1)
+				content, err := g.Read(t.Context(), file.sha256, 0, -1)
+				testutil.RequireNoError(t, err)
+				defer content.Close()
+				testutil.RequireNoError(t, os.Remove(listCacheFiles(t, config.CacheDirectory)[5]))
+				c.peers[0].isStopped.Store(true)
+				defer time.AfterFunc(outageTime, func() { c.peers[0].isStopped.Store(false) }).Stop()
+				var body bytes.Buffer
+				_, err = content.WriteTo(&body)
+				if !errors.Is(err, expected) || !bytes.HasPrefix(file.data, body.Bytes()) || err == nil && body.Len() < len(file.data) {
+					t.Errorf("WriteTo wrote %d of %d bytes and returned %v; expected %v", body.Len(), len(file.data), err, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestDownloadOnFailedDiskLeavesMemoryForPhotos(t *testing.T) {
+	config := Config{CacheDirectory: filepath.Join(t.TempDir(), "cache")}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		testutil.RequireNoError(t, errors.Join(os.Remove(config.CacheDirectory), os.WriteFile(config.CacheDirectory, nil, 0o600)))
+		g.reader.ResponseMemory.Limit = 10 << 20
+		if content, err := g.Read(t.Context(), c.addFile(1, 10<<20, 1).sha256, 0, -1); err == nil {
+			defer content.Close()
+		}
+		expectRead(t, g, c.addFile(2, 500_000, 1), nil)
+	})
+}

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -48,4 +50,47 @@ func TestPlayerStartsQuicklyAndDoesNotStall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// expectReadAhead plays the first range of file, and requires that g then has the second.
+func expectReadAhead(t *testing.T, g *Gateway, file testFile) {
+	t.Helper()
+	first, err := g.ReadRange(t.Context(), file.sha256, 0, -1, true)
+	testutil.RequireNoError(t, err)
+	first.Close()
+	time.Sleep(time.Second)
+	second, err := g.ReadRange(t.Context(), file.sha256, first.Length, -1, true)
+	testutil.RequireNoError(t, err)
+	if second.Close(); !second.CacheHit {
+		t.Errorf("the range at offset %d was not read ahead", first.Length)
+	}
+}
+
+func TestPlayerReadsAheadLocallyIfOwnerRefusesItsRange(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		// Release 1 ignores the kind, and accepts at most 1 MiB.
+		oldOwner := link.NewMux()
+		wire.ReadSegment.HandleWithPayload(oldOwner, func(ctx context.Context, request *wire.ReadSegmentRequest, _ []byte) (*wire.ReadSegmentResponse, []byte, error) {
+			if request.Kind = wire.ReadSegmentRequest_KIND_UNSPECIFIED; request.Length > 1<<20 {
+				return nil, nil, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
+			}
+			return owner.serveSegment(ctx, request, nil)
+		})
+		g := c.startGateway(t, Config{GetCacheOwner: func(uint64) link.Caller { return oldOwner }})
+		expectReadAhead(t, g, c.addFile(1, 4<<20, 1))
+	})
+}
+
+func TestSlowDownloadsDoNotDisableReadAhead(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.peers[0].readDelay.Store(int64(4 * time.Second))
+		download := c.addFile(1, maxBufferedBytes+1, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 68 {
+			go func() { _, _ = readRange(ctx, g, download, 0, -1) }() // The read is cancelled.
+		}
+		time.Sleep(100 * time.Millisecond)
+		expectReadAhead(t, g, c.addFile(2, 4<<20, 2))
+	})
 }

@@ -19,6 +19,7 @@ const (
 	// Operations beyond these limits skip the disk, so that a slow or stalled one costs only hits.
 	maxConcurrentReads  = 256
 	maxConcurrentOffers = 32
+	maxConcurrentPins   = 512
 )
 
 // ErrNoSpace means that the disk cannot hold a transfer.
@@ -27,9 +28,9 @@ var ErrNoSpace = errors.New("the gateway's disk is full")
 // Disk holds encrypted segments, one in each file. Cached segments stay within a capacity and outlast the process.
 // The pinned and retained segments of transfers use free space beyond it.
 type Disk struct {
-	files         segmentFiles
-	reads, offers admission.Budget
-	errorCount    atomic.Int64
+	files               segmentFiles
+	reads, offers, pins admission.Budget
+	errorCount          atomic.Int64
 
 	mutex sync.Mutex
 	index index
@@ -40,6 +41,7 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	d := &Disk{
 		files: segmentFiles{directory: directory, processID: rand.Uint32()},
 		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers},
+		pins: admission.Budget{Limit: maxConcurrentPins},
 		index: index{
 			capacityBytes: capacityBytes, frequencies: newSketch(capacityBytes / SegmentBytes),
 			entries: map[Key]*entry{}, largeFiles: map[crypt.FileID]map[*entry]struct{}{},
@@ -136,7 +138,7 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 			x.evictEntry(victim)
 		} else if !isSpaceLow && x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost) {
 			pin = Pin{d, x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
-			pin.entry.pinCount++
+			x.pinEntry(pin.entry)
 			x.cacheEntry(pin.entry)
 		}
 	})
@@ -153,12 +155,17 @@ type Pin struct {
 
 // Pin stores a segment, whose whole plaintext is plain, until the result is released.
 func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) (Pin, error) {
+	if !d.pins.TryAcquire(1) {
+		return Pin{}, fmt.Errorf("the gateway's disk has %d unfinished writes", maxConcurrentPins)
+	}
+	defer d.pins.Release(1)
 	pin, isWritten := Pin{disk: d}, false
 	d.editIndex(func(x *index) {
 		if pin.entry = x.entries[key]; pin.entry == nil {
 			pin.entry = x.addEntry(key, d.files.newSerial(), crypt.ComputeSealedSize(int64(len(plain))), cost)
 		}
-		pin.entry.pinCount, pin.entry.cost, isWritten = pin.entry.pinCount+1, max(pin.entry.cost, cost), pin.entry.isWritten
+		x.pinEntry(pin.entry)
+		pin.entry.cost, isWritten = max(pin.entry.cost, cost), pin.entry.isWritten
 	})
 	if isWritten {
 		return pin, nil
@@ -185,7 +192,7 @@ func (p Pin) writeFile(cipher *crypt.FileCipher, plain []byte) error {
 
 func (p Pin) discard() {
 	p.disk.editIndex(func(x *index) {
-		p.entry.pinCount--
+		x.unpinEntry(p.entry)
 		x.dropEntry(p.entry)
 	})
 }
@@ -215,7 +222,7 @@ func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
 // without, an earlier retention ends.
 func (p Pin) Release(isRetained bool) {
 	p.disk.editIndex(func(x *index) {
-		p.entry.pinCount--
+		x.unpinEntry(p.entry)
 		x.settleEntry(p.entry, isRetained)
 	})
 }
@@ -239,9 +246,11 @@ func (x *index) settleEntry(e *entry, isRetained bool) {
 	x.collectIfUnused(e)
 }
 
-// CheckSpace fails with ErrNoSpace if length bytes would not fit even after the eviction of every cached segment.
+// CheckSpace fails with ErrNoSpace if length bytes would not fit even after the removal of every segment that is not pinned.
 func (d *Disk) CheckSpace(length int64) error {
-	if usableBytes := d.files.getSpace().getUsableBytes() + d.GetCachedBytes(); length > usableBytes {
+	var unpinnedBytes int64
+	d.editIndex(func(x *index) { unpinnedBytes = x.totalBytes - x.pinnedBytes })
+	if usableBytes := d.files.getSpace().getUsableBytes() + unpinnedBytes; length > usableBytes {
 		return fmt.Errorf("%w: the request needs %d bytes, and %d are free", ErrNoSpace, length, max(usableBytes, 0))
 	}
 	return nil

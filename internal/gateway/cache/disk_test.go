@@ -2,12 +2,14 @@ package cache
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -120,4 +122,26 @@ func FuzzParseName(f *testing.F) {
 			t.Errorf("%q was parsed as %v and %d", name, key, serial)
 		}
 	})
+}
+
+func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
+	for _, capacityBytes := range []int64{0, diskBlockBytes} {
+		disk, key := openTestDisk(t, capacityBytes), makeKey(1, 0)
+		pinSegment := func() Pin {
+			pin, err := disk.Pin(key, crypt.Key{}.NewFileCipher(key.ID, 1), []byte{1}, 1)
+			testutil.RequireNoError(t, err)
+			return pin
+		}
+		pinSegment().Release(true)
+		disk.files.space.Store(&diskSpace{measuredAt: time.Now().Add(time.Hour)})
+		if err := disk.CheckSpace(diskBlockBytes); err != nil {
+			t.Errorf("capacity %d: a full disk with a retained segment returned %v", capacityBytes, err)
+		}
+		pin := pinSegment()
+		if err := disk.CheckSpace(diskBlockBytes); !errors.Is(err, ErrNoSpace) {
+			t.Errorf("capacity %d: a full disk with a pinned segment returned %v; expected %v", capacityBytes, err, ErrNoSpace)
+		}
+		pin.Release(true)
+		testutil.RequireNoError(t, disk.ReclaimSpace(diskBlockBytes))
+	}
 }

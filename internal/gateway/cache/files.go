@@ -104,7 +104,7 @@ func (f *segmentFiles) scanDirectory(done <-chan struct{}, adopt func(key Key, s
 		default:
 		}
 		if key, serial, ok := parseName(filepath.Base(path)); ok && uint32(serial>>32) != f.processID && path == f.getPath(key, serial) {
-			if info, err := item.Info(); err == nil {
+			if info, err := item.Info(); err == nil && info.Mode().IsRegular() {
 				adopt(key, serial, info.Size())
 			}
 		}

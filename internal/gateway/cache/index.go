@@ -50,9 +50,9 @@ type index struct {
 	largeFiles map[crypt.FileID]map[*entry]struct{}
 	cached     []*entry
 	// retentions is in order of expiry.
-	retentions              list.List
-	cachedBytes, totalBytes int64
-	garbage                 []*entry
+	retentions                           list.List
+	cachedBytes, pinnedBytes, totalBytes int64
+	garbage                              []*entry
 }
 
 func (x *index) addEntry(key Key, serial uint64, sealedBytes int64, cost float32) *entry {
@@ -65,6 +65,18 @@ func (x *index) addEntry(key Key, serial uint64, sealedBytes int64, cost float32
 		x.largeFiles[key.ID][e] = struct{}{}
 	}
 	return e
+}
+
+func (x *index) pinEntry(e *entry) {
+	if e.pinCount++; e.pinCount == 1 {
+		x.pinnedBytes += e.diskBytes
+	}
+}
+
+func (x *index) unpinEntry(e *entry) {
+	if e.pinCount--; e.pinCount == 0 {
+		x.pinnedBytes -= e.diskBytes
+	}
 }
 
 func (x *index) listFileEntries(id crypt.FileID) []*entry {

@@ -10,6 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // A response that goes to the disk loads windowPartCount parts of partChunks at a time.
@@ -17,6 +18,23 @@ const (
 	partChunks      = 32
 	windowPartCount = 4
 )
+
+const (
+	// Downloads and read-ahead leave a sixteenth of the response memory to other responses.
+	photoMemoryDivisor = 16
+	// A segment that the disk damaged after the header was sent is requested every reloadInterval, for reloadTimeout.
+	reloadInterval = 500 * time.Millisecond
+	reloadTimeout  = 20 * time.Second
+)
+
+func (r *Reader) getTransferMemoryLimit() int64 {
+	return r.ResponseMemory.Limit - r.ResponseMemory.Limit/photoMemoryDivisor
+}
+
+// tryAcquireTransferMemory reserves size bytes of ResponseMemory for a download or for read-ahead.
+func (r *Reader) tryAcquireTransferMemory(size int64) bool {
+	return r.ResponseMemory.GetUsed()+size <= r.getTransferMemoryLimit() && r.ResponseMemory.TryAcquire(size)
+}
 
 // part is a load in a response's window.
 type part struct {
@@ -74,7 +92,7 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 // checkSpace refuses a response whose missing segments fit neither on the disk nor in memory. It reserves nothing.
 func (c *Content) checkSpace(chunks crypt.ChunkRange) error {
 	r := c.reader
-	excessBytes := r.ResponseMemory.GetUsed() - r.ResponseMemory.Limit
+	excessBytes := r.ResponseMemory.GetUsed() - r.getTransferMemoryLimit()
 	for segment := range chunks.SplitAt(cache.SegmentChunks) {
 		if !r.Disk.Contains(cache.GetKey(c.file.ID, segment)) {
 			excessBytes += cache.SegmentBytes
@@ -116,7 +134,7 @@ func (c *Content) keepPiece(p piece) error {
 		switch {
 		case err == nil:
 			c.pieces = append(c.pieces, piece{chunks: segment, pin: pin})
-		case c.reader.ResponseMemory.TryAcquire(cache.SegmentBytes):
+		case c.reader.tryAcquireTransferMemory(cache.SegmentBytes):
 			c.reservedBytes += cache.SegmentBytes
 			c.pieces = append(c.pieces, piece{chunks: segment, buffer: copySegment(p.buffer, segment)})
 		default:
@@ -131,11 +149,15 @@ func (c *Content) readPinned(p piece) (*cache.Buffer, error) {
 	if buffer := p.pin.Read(c.cipher); buffer != nil {
 		return buffer, nil
 	}
-	c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true}
-	pieces, err := c.appendRange(c.reader.Context, nil, p.chunks)
-	if err != nil {
-		c.reader.Logger.Error("response aborted: the disk damaged a segment, and no holder returned it", "error", err)
-		return nil, err
+	for startedAt := time.Now(); ; {
+		c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true, ClientID: c.ClientID}
+		pieces, err := c.appendRange(c.reader.Context, nil, p.chunks)
+		if err == nil {
+			return pieces[0].buffer, nil
+		}
+		if time.Since(startedAt) > reloadTimeout || !syncutil.Sleep(c.reader.Context, reloadInterval) {
+			c.reader.Logger.Error("response aborted: the disk damaged a segment, and no holder returned it", "error", err)
+			return nil, err
+		}
 	}
-	return pieces[0].buffer, nil
 }

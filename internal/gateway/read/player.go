@@ -60,7 +60,7 @@ func (c *Content) loadForPlayer(ctx context.Context) (err error) {
 	}
 	c.Length = end - c.Offset
 	chunks := crypt.CoverBytes(c.Offset, c.Length)
-	r.readAheadFrom(file, chunks.End, c.ClientID)
+	c.readAheadFrom(chunks.End)
 	if c.pieces, err = c.appendRange(ctx, c.pieces, chunks); err == nil {
 		for segment := range chunks.SplitAt(cache.SegmentChunks) {
 			r.Disk.EndRetention(cache.GetKey(file.ID, segment))
@@ -82,7 +82,8 @@ func (r *Reader) hasSegment(file *File, chunks crypt.ChunkRange) bool {
 }
 
 // readAheadFrom has the owners load the chunks from firstChunk on. Each unit is due when a player reaches it.
-func (r *Reader) readAheadFrom(file *File, firstChunk int64, clientID uint32) {
+func (c *Content) readAheadFrom(firstChunk int64) {
+	r, file := c.reader, &c.file
 	if !file.IsConfirmed {
 		return
 	}
@@ -90,7 +91,9 @@ func (r *Reader) readAheadFrom(file *File, firstChunk int64, clientID uint32) {
 	for unit := range (crypt.ChunkRange{First: firstChunk, End: end}).SplitAt(readAheadChunks) {
 		deadline := time.Now().Add(r.ComputeDeadline((unit.End - firstChunk + cache.SegmentChunks) * crypt.ChunkSize))
 		request := Request{
-			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true, ClientID: clientID},
+			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true, ClientID: c.ClientID},
+			// A gateway that serves a block in place of its owner, such as one of release 1, also reads it ahead.
+			IsForwarded: c.IsForwarded && unit.First/blockChunks == c.Offset/owner.BlockBytes,
 		}
 		caller := r.findOwner(file, &request)
 		if caller == nil {
@@ -116,11 +119,11 @@ func (r *Reader) startReadAhead(file File, request Request) {
 		}
 	}
 	size := int64(len(pieces)) * cache.SegmentBytes
-	if size == 0 || !file.IsConfirmed || !r.windowMemory.TryAcquire(size) {
+	if size == 0 || !file.IsConfirmed || !r.tryAcquireTransferMemory(size) {
 		return
 	}
 	r.StartGoroutine(func() {
-		defer r.windowMemory.Release(size)
+		defer r.ResponseMemory.Release(size)
 		ctx, cancel := context.WithTimeout(r.Context, readAheadTimeout)
 		defer cancel()
 		// The player's own range is planned first.
