@@ -89,7 +89,8 @@ The last change halves the speed of a long transfer to a lossy peer at worst (fr
 ran BBR. It was kept since a downlink has eight times the uplink's rate. It starts after twelve round trips, so it affects repairs and videos, not single photos.
 
 One of two 500 Mbit/s trials was throttled on the overloaded machine (photo p99 23 s) before fast links believed only probes. It did not recur in two more.
-With four busy loops on its core, a 100 Mbit/s peer's capacity sank from 96 to 82% in 30 s, so a short queue no longer lowers a fast link's capacity.
+With four busy loops on its core, a 100 Mbit/s peer's capacity sank from 96 to 82% in 30 s, so a short queue lowers a fast link's capacity only if
+two measurements in a row agree. Ignoring short queues altogether was wrong: a property test found an estimate that stayed 14% too high.
 
 ## Idle traffic
 

@@ -57,6 +57,8 @@ type Controller struct {
 	provenRate float64
 	// gain is the ratio of the pacing rate to capacity outside an episode.
 	gain float64
+	// lastMeasured is the delivery rate of the last episode that the sender caused.
+	lastMeasured float64
 	// outlier is an unconfirmed measurement of the capacity.
 	outlier   float64
 	outlierAt time.Time
@@ -250,12 +252,14 @@ func (c *Controller) updateCapacity(e *episode) {
 		measured = min(measured, c.capacity*(c.gain+maxMeasurementError))
 	}
 	isConfirmed := c.sampledAt.Sub(c.outlierAt) < confirmationTime && min(measured, c.outlier) > outlierShare*max(measured, c.outlier)
+	isRepeated := min(measured, c.lastMeasured) > cruiseGain*max(measured, c.lastMeasured)
+	c.lastMeasured = measured
 	switch isOutlier := measured < outlierShare*capacity; {
 	case isOutlier && !isConfirmed:
 		c.outlier, c.outlierAt = measured, c.sampledAt
 	case isOutlier, !isSaturated, outlierShare*measured > c.capacity:
 		c.SetCapacity(measured)
-	case !e.isSevere && c.capacity >= FastRate && measured < c.capacity:
+	case !e.isSevere && c.capacity >= FastRate && measured < c.capacity && !isRepeated:
 		// One interval of a busy machine is inexact, and the short bursts of a fast link would not correct the error.
 	case e.isSevere, c.gain > cruiseGain+minGainStep, measured < cruiseGain*c.gain*c.capacity:
 		// The remaining case is jitter, in which the delivery rate merely repeats the pacing rate.
