@@ -27,6 +27,8 @@ const (
 	// A fetch refreshes an older location in the background. One with incomplete holders changes sooner.
 	locationRefreshAge           = time.Minute
 	incompleteLocationRefreshAge = 5 * time.Second
+	// silentLocationRefreshInterval applies while no holder answers.
+	silentLocationRefreshInterval = time.Second
 )
 
 // location says where a file is. Only its atomic fields change.
@@ -35,7 +37,9 @@ type location struct {
 	shard                     *shard
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
-	isRefreshing, isHashed    atomic.Bool
+	isHashed                  atomic.Bool
+	// refresh is the latest lookup for a successor.
+	refresh atomic.Pointer[pendingLookup]
 }
 
 // resolution is the result of a lookup.
@@ -64,9 +68,10 @@ type lookupKey struct {
 }
 
 type pendingLookup struct {
-	done   chan struct{}
-	result resolution
-	err    error
+	startedAt time.Time
+	done      chan struct{}
+	result    resolution
+	err       error
 }
 
 // resolveFile establishes that a file exists and where it is.
@@ -116,7 +121,7 @@ func (s *shard) joinLookup(key lookupKey) (pending *pendingLookup, isNew bool) {
 		s.mutex.Unlock()
 		return pending, false
 	}
-	pending = &pendingLookup{done: make(chan struct{})}
+	pending = &pendingLookup{startedAt: time.Now(), done: make(chan struct{})}
 	s.lookups[key] = pending
 	s.mutex.Unlock()
 	s.gateway.startGoroutine(func() {
@@ -135,8 +140,29 @@ func (file *location) refreshIfOld(now time.Time) {
 	if file.RecordedCount < len(file.Holders) || file.DamagedHolders.Load() != 0 {
 		maxAge = incompleteLocationRefreshAge
 	}
-	if now.Sub(file.createdAt) > maxAge && file.isRefreshing.CompareAndSwap(false, true) {
-		file.shard.joinLookup(lookupKey{file.ID, lookupFast})
+	if now.Sub(file.createdAt) > maxAge {
+		file.startRefresh(now, maxAge)
+	}
+}
+
+// startRefresh returns the latest refresh, and starts one if that is older than interval.
+func (file *location) startRefresh(now time.Time, interval time.Duration) *pendingLookup {
+	pending := file.refresh.Load()
+	if pending == nil || now.Sub(pending.startedAt) > interval {
+		pending, _ = file.shard.joinLookup(lookupKey{file.ID, lookupFast})
+		file.refresh.Store(pending)
+	}
+	return pending
+}
+
+// HasNewerHolders implements fetch.File.Source. It does not wait.
+func (file *location) HasNewerHolders() bool {
+	pending := file.startRefresh(time.Now(), silentLocationRefreshInterval)
+	select {
+	case <-pending.done:
+		return pending.err == nil && hasNewHolders(pending.result.file, file)
+	default:
+		return false
 	}
 }
 
@@ -319,11 +345,13 @@ func (s *shard) newLocation(id crypt.FileID, found *wire.Location, cacheVersion 
 	if err != nil {
 		return nil, err
 	}
-	return &location{
+	file := &location{
 		File: fetch.File{
 			ID: id, Size: size, VolumeID: found.VolumeID, Generation: found.Generation, IsFromCatalog: true,
 			Holders: found.Holders, RecordedCount: found.RecordedCount, StableHolders: found.StableHolders,
 		},
 		shard: s, deleteCount: found.DeleteCount, cacheVersion: cacheVersion, createdAt: now,
-	}, nil
+	}
+	file.Source = file
+	return file, nil
 }

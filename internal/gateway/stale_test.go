@@ -61,3 +61,18 @@ func TestReadDoesNotShareFetchFromOtherHolders(t *testing.T) {
 		earlier.Wait()
 	})
 }
+
+func TestSilentHoldersOfAStaleLocationCostLittleTime(t *testing.T) {
+	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		if _, err := g.Stat(t.Context(), file.sha256); err != nil {
+			t.Fatal(err)
+		}
+		c.moveFile(file)
+		c.peers[0].isPaused.Store(true)
+		startedAt := time.Now()
+		if expectRead(t, g, file, nil); time.Since(startedAt) > 500*time.Millisecond {
+			t.Errorf("the read took %v of virtual time; expected at most 500ms", time.Since(startedAt))
+		}
+	})
+}

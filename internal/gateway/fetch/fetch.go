@@ -41,6 +41,8 @@ type File struct {
 	DamagedHolders atomic.Uint64
 	// IsFromCatalog is false for a location that peers reported.
 	IsFromCatalog bool
+	// Source, if not nil, is polled while every holder is suspect. Newer holders end the fetch with ErrUnavailable.
+	Source interface{ HasNewerHolders() bool }
 }
 
 // Sink receives a range. Its methods are called on the goroutine of Fetch.

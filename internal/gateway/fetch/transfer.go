@@ -120,7 +120,7 @@ func (t *transfer) run(ctx context.Context) error {
 	defer timer.Stop()
 	now := time.Now()
 	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
-		if !t.planRequests(now) {
+		if !t.planRequests(now) || t.isOutdated() {
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
 				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
 		}
@@ -143,6 +143,15 @@ func (t *transfer) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (t *transfer) isOutdated() bool {
+	for index := range t.holders {
+		if t.holders[index].Tier < health.TierSuspect {
+			return false
+		}
+	}
+	return t.File.Source != nil && t.File.Source.HasNewerHolders()
 }
 
 // startRequest adds the chunks to the holder's freeSeconds.
