@@ -58,7 +58,8 @@ func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workloa
 		Name: phase.Name, Causes: load.Causes, Latencies: map[string]Latency{}, ViolationExamples: load.Violations,
 		StalledShare:             stats.DivideOrZero(load.StalledTime.Seconds(), (load.StalledTime + load.PlayedTime).Seconds()),
 		ReadBytes:                load.ReceivedBytes,
-		ByteHitRate:              stats.DivideOrZero(load.HitBytes, load.HitBytes+load.MissBytes),
+		ByteHitRate:              max(0, stats.DivideOrZero(float64(load.ReceivedBytes)-total.Counters[fetchedBytesCounter], float64(load.ReceivedBytes))),
+		LocalByteHitRate:         stats.DivideOrZero(load.HitBytes, load.HitBytes+load.MissBytes),
 		PeerBytesPerByte:         stats.DivideOrZero(total.UplinkBytes, load.ReceivedBytes),
 		InterGatewayBytesPerByte: stats.DivideOrZero(total.InterGatewayBytes, load.ReceivedBytes),
 		GatewaySecondsPerGB:      stats.DivideOrZero(total.Usage[string(roleGateway)].MeanCores*plan.Duration.Seconds(), float64(load.ReceivedBytes)/1e9),
@@ -179,7 +180,9 @@ func (h *host) describeMisses(ctx context.Context, phase *Phase, m *measurement)
 		}
 		for _, index := range holders {
 			state, holder := "offline", h.population.members[index]
-			if online[index] {
+			if online[index] && !before[index] {
+				state = "just arrived"
+			} else if online[index] {
 				state = "online"
 			} else if before[index] {
 				state = "just left"

@@ -60,6 +60,7 @@ type PhaseReport struct {
 
 	ReadBytes                int64   `json:"read_bytes"`
 	ByteHitRate              float64 `json:"byte_hit_rate"`
+	LocalByteHitRate         float64 `json:"local_byte_hit_rate"`
 	PeerBytesPerByte         float64 `json:"peer_bytes_per_byte_read"`
 	InterGatewayBytesPerByte float64 `json:"inter_gateway_bytes_per_byte_read"`
 	GatewaySecondsPerGB      float64 `json:"gateway_cpu_s_per_gb"`

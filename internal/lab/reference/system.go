@@ -9,6 +9,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
 )
 
+// fetchedBytesCounter is the counter of the bytes that gateways fetch from peers for reads. Every system must have it.
+const fetchedBytesCounter = "peer_fetched_bytes_total"
+
 // system is the storage system under test. Links, churn, load, faults and reports are the same for every implementation.
 type system interface {
 	workload.Store
