@@ -23,9 +23,9 @@ type ownerFixture struct {
 	owner, reader *testGateway
 }
 
-// runWithOwner serves wire.Read at the owner, with 8 MiB after fetchTime.
+// runWithOwner serves wire.Read at the owner, with 8 MiB after fetchTime. The tests of this file are not parallel,
+// because their CPU time would delay those that use the real clock.
 func runWithOwner(t *testing.T, fetchTime time.Duration, test func(*testing.T, *ownerFixture)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &ownerFixture{testCluster: startClusterOn(t, new(livenesstest.PipeNetwork), 2, 5*time.Second)}
 		f.owner, f.reader = f.gateways[0], f.gateways[1]
@@ -69,7 +69,6 @@ func TestOwnerThatWaitsForPeersIsKept(t *testing.T) {
 }
 
 func TestFailedOwnerIsSkippedUntilItRecovers(t *testing.T) {
-	t.Parallel()
 	for name, startFault := range map[string]func(*ownerFixture) (endFault func()){
 		"killed": func(f *ownerFixture) func() {
 			f.owner.stop()
@@ -138,12 +137,12 @@ func (c delayConn) Write(data []byte) (int, error) {
 }
 
 func TestOnlyMinorityOfGatewaysIsSlow(t *testing.T) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOn(t, new(livenesstest.PipeNetwork), 8, 5*time.Second)
 		c.ctx = t.Context()
 		for _, step := range []struct{ delayedCount, expectedCount int }{{0, 0}, {1, 1}, {2, 2}, {8, 0}, {0, 0}, {8, 0}} {
 			for index, g := range c.gateways {
+				g.view.RecordActivity()
 				g.network.delay.Store(0)
 				if index < step.delayedCount {
 					g.network.delay.Store(int64(50 * time.Millisecond))
@@ -164,6 +163,19 @@ func TestOnlyMinorityOfGatewaysIsSlow(t *testing.T) {
 					t.Error("an owner that reports that it is slow is not skipped")
 				}
 			}
+		}
+	})
+}
+
+func TestDistantGatewayIsNotSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		distant := startClusterOn(t, new(livenesstest.PipeNetwork), 3, 5*time.Second).gateways[0]
+		distant.network.delay.Store(int64(50 * time.Millisecond))
+		for second := range 8 {
+			if distant.IsSlow() {
+				t.Fatalf("a gateway with a constant delay is slow after %d s", second)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -23,15 +23,20 @@ const (
 	// loss and fair queues. The delay of these samples decides how often a round runs; see getRoundInterval.
 	sampleInterval = 100 * time.Millisecond
 	sampleBytes    = 4 << 10
-	// A round exchanges roundBytes, divided among all neighbours, which exposes a full link even if its queue is short.
-	roundBytes   = 2 << 20
-	roundTimeout = 2 * time.Second
+	// A round exchanges smallExchangeBytes with each neighbour, which exposes a long queue, and then roundBytes divided among
+	// them, which exposes a full link even if its queue is short.
+	smallExchangeBytes = 16 << 10
+	roundBytes         = 2 << 20
+	roundTimeout       = 2 * time.Second
+	quorumTimeout      = 6 * time.Second
 	// The first baselineRoundCount rounds run without a cause.
 	baselineRoundCount = 3
 	// An answer is late after lateThreshold beyond the path's own delay and, in a round, the fastest round's duration.
 	lateThreshold = 40 * time.Millisecond
 	// A second round confirms a late one after confirmationDelay, in which the others notice a delay that they share.
 	confirmationDelay = 250 * time.Millisecond
+	// unknownRoundTrip lets the first exchange with a distant gateway finish.
+	unknownRoundTrip = 200 * time.Millisecond
 	// Sampling ends after inactivityTimeout without RecordActivity.
 	inactivityTimeout = 10 * time.Second
 )
@@ -86,7 +91,7 @@ func (v *View) MonitorLoad(ctx context.Context) {
 
 func (m *loadMonitor) isDelayed() bool { return m.wasRoundLate.Load() || m.exclusion.isActive() }
 
-// selectNeighbours also starts sampling, which measures their round trips before there is load.
+// selectNeighbours orders the other gateways differently on each gateway, which spreads the samples.
 func (v *View) selectNeighbours(gateways []*gateway) {
 	key := uint64(owner.ComputeGatewayID(v.localAddress))
 	others := slices.DeleteFunc(slices.Clone(gateways), func(g *gateway) bool { return g.address == v.localAddress })
@@ -94,7 +99,6 @@ func (v *View) selectNeighbours(gateways []*gateway) {
 		return cmp.Compare(owner.ComputeScore(key, b.id), owner.ComputeScore(key, a.id))
 	})
 	v.load.neighbours.Store(&others)
-	v.RecordActivity()
 }
 
 // listNeighbours skips lost gateways. It keeps unresponsive ones, because all look so from behind a long queue.
@@ -180,14 +184,14 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	m.lastRoundAt = time.Now()
 	m.roundCount++
 	// A lost answer neither starts nor ends an exclusion, because a full link loses many.
-	isReported := func(requiredCount int, isDelayed bool) bool {
+	isReported := func(ctx context.Context, requiredCount int, isDelayed bool) bool {
 		return reachQuorum(ctx, neighbours, requiredCount, func(ctx context.Context, neighbour *gateway) bool {
 			load, err := neighbour.getLoad(ctx, 0)
 			return err == nil && load.Delayed == isDelayed
 		})
 	}
 	if !m.exclusion.isActive() {
-		if isLate && isReported(len(neighbours)-len(neighbours)/3, false) {
+		if isLate && isReported(ctx, len(neighbours)-len(neighbours)/3, false) {
 			m.exclusion.startWithBackoff()
 		}
 		return
@@ -195,33 +199,44 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	if isLate {
 		m.exclusion.setRemainingTime(max(m.exclusion.getRemainingTime(), minExclusion+roundTimeout))
 	}
-	if isReported(len(neighbours)/3+1, true) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout) // The next round must precede the exclusion's end.
+	defer cancel()
+	if isReported(ctx, len(neighbours)/3+1, true) {
 		m.endExclusion()
 	}
 }
 
-// isRoundLate returns whether at least two thirds of the neighbours answer late. The first round only sets minRoundTime.
+// isRoundLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.
+// The first large exchange only sets minRoundTime.
 func (m *loadMonitor) isRoundLate(ctx context.Context, neighbours []*gateway) bool {
+	if isLate, _ := exchangeBytes(ctx, neighbours, smallExchangeBytes, 0); isLate {
+		return true
+	}
 	start, minRoundTime := time.Now(), cmp.Or(m.minRoundTime, roundTimeout)
-	var hasFailure atomic.Bool
+	isLate, hasFailure := exchangeBytes(ctx, neighbours, roundBytes/len(neighbours), minRoundTime)
+	if !isLate && !hasFailure {
+		m.minRoundTime = max(min(minRoundTime, time.Since(start)), 1)
+	}
+	return isLate
+}
+
+// exchangeBytes returns whether at least two thirds of the neighbours answer lateThreshold after expectedDuration.
+func exchangeBytes(ctx context.Context, neighbours []*gateway, byteCount int, expectedDuration time.Duration) (isLate, hasFailure bool) {
+	var failureCount atomic.Int64
 	isPrompt := reachQuorum(ctx, neighbours, len(neighbours)/3+1, func(ctx context.Context, neighbour *gateway) bool {
-		ctx, cancel := context.WithTimeout(ctx, minRoundTime+neighbour.addPathDelay(lateThreshold))
+		ctx, cancel := context.WithTimeout(ctx, expectedDuration+neighbour.addPathDelay(lateThreshold))
 		defer cancel()
-		_, err := neighbour.getLoad(ctx, roundBytes/len(neighbours))
-		if err != nil && ctx.Err() == nil {
-			hasFailure.Store(true)
+		if _, err := neighbour.getLoad(ctx, byteCount); err != nil && ctx.Err() == nil {
+			failureCount.Add(1)
 		}
 		return ctx.Err() == nil
 	})
-	if isPrompt && !hasFailure.Load() {
-		m.minRoundTime = max(min(minRoundTime, time.Since(start)), 1)
-	}
-	return !isPrompt
+	return !isPrompt, failureCount.Load() > 0
 }
 
 // reachQuorum calls predicate concurrently, and returns true as soon as it holds for requiredCount neighbours.
 func reachQuorum(ctx context.Context, neighbours []*gateway, requiredCount int, predicate func(context.Context, *gateway) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	var count atomic.Int64
 	var calls sync.WaitGroup
@@ -249,5 +264,5 @@ func (g *gateway) getLoad(ctx context.Context, paddingBytes int) (*wire.GatewayL
 
 // addPathDelay adds three round trips to threshold, for the exchange itself and for TCP's slow start in each direction.
 func (g *gateway) addPathDelay(threshold time.Duration) time.Duration {
-	return threshold + 3*time.Duration(g.minRoundTrip.Load())
+	return threshold + 3*cmp.Or(time.Duration(g.minRoundTrip.Load()), unknownRoundTrip)
 }
