@@ -1,6 +1,6 @@
 # Recovery after a partition or a killed gateway
 
-This follows up the unexplained cases in [checker](checker.md) and [main job](main-job.md). The partitions are packet drops between network namespaces, with 3 coordinators,
+This follows up the unexplained cases in [checker](checker.md) and [main job](main-job.md). The partitions are packet drops between network namespaces, with 1 or 3 coordinators,
 3 gateways, 12 or 24 peers and 5 s heartbeats, on a shared 32-vCPU machine with a load average of 40 to 130. The harness was temporary.
 
 ## Peers went offline after the partition had healed

@@ -32,7 +32,8 @@ gateway. Those that go to the faulty one in that way are left out. The deadline 
 | Paused | 2 | 0 of 2,169 | 0 of 2,517 | 0.5–0.7 | |
 | Its packets dropped in one direction | 2 | 0 of 2,134 | 0 of 2,375 | 0.5–0.6 | |
 
-The last two rows are from the earlier versions below. `/healthz` was polled through the limited link, which adds to its column. No healthy gateway reported that it was slow, and none did when
+The last two rows are from the earlier versions below. One more run of the final code had no miss, and slowest reads of 0.8 s (50 ms queue), 3.8 s (5 ms queue), 0.9 s (paused) and 0.7 s (one direction).
+`/healthz` was polled through the limited link, which adds to its column. No healthy gateway reported that it was slow, and none did when
 all eight were limited. These runs are too short to show 1 in 10,000. **Clients often need more than the target of a second to leave a gateway whose bandwidth is limited.**
 
 ## What failed
