@@ -46,10 +46,10 @@ func TestStableHolderServesOnlyWhenTheOthersAreMuchSlower(t *testing.T) {
 func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 	for _, c := range []struct {
 		readsPerSecond, minPercent, maxPercent int64
-	}{{4, 0, 0}, {30, 40, 55}} {
+	}{{4, 0, 0}, {30, 37, 55}} {
 		t.Run(fmt.Sprint(c.readsPerSecond), func(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, cluster *mockCluster, g *Gateway) {
-				// Each uplink carries 18 reads a second, so at 30 the stable holder has to serve at least 40%.
+				// Each uplink carries 18 reads a second, or 189 in 10.5 s, so at 30 the stable holder has to serve at least 37%.
 				const size, readCount = 50_000, 300
 				cluster.stableHolders = 0b01
 				for _, peer := range cluster.peers {
@@ -59,7 +59,12 @@ func TestStableHolderIsSparedUnderLoadUntilTheOtherIsSaturated(t *testing.T) {
 				var readers sync.WaitGroup
 				for seed := range uint64(readCount) {
 					file := cluster.addFile(seed, size, 1, 2)
-					readers.Go(func() { expectRead(t, g, file, nil) })
+					readers.Go(func() {
+						startedAt := time.Now()
+						if expectRead(t, g, file, nil); time.Since(startedAt) > 500*time.Millisecond {
+							t.Errorf("read %d took %v of virtual time; expected at most 500ms", seed, time.Since(startedAt))
+						}
+					})
 					time.Sleep(time.Second / time.Duration(c.readsPerSecond))
 				}
 				readers.Wait()
@@ -79,14 +84,14 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 			for _, g := range []*Gateway{owner, forwarding} {
 				seed++
 				expectRead(t, g, c.addFile(seed, size, 1), nil)
-				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-10 || actual > expected {
+				if actual := c.peers[0].maxDeadlineMs.Swap(0); actual < expected-10 || actual > expected {
 					t.Errorf("deadline_ms is %d for %d bytes (forwarded: %t); expected about %d", actual, size, g == forwarding, expected)
 				}
 			}
 		}
 		c.peers[1].uplink.Store(100_000)
 		expectRead(t, owner, c.addFile(0, 6*partBytes, 2), nil)
-		if actual := c.peers[1].lastDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
+		if actual := c.peers[1].maxDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
 			t.Errorf("deadline_ms of a late read's last request is %d; expected %v", actual, link.DeferredDeadline)
 		}
 	})
@@ -97,7 +102,7 @@ func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
 		t.Run(fmt.Sprint(sizeScale), func(t *testing.T) {
 			runSimulation(t, 1, Config{SizeScale: sizeScale}, func(t *testing.T, c *mockCluster, g *Gateway) {
 				expectRead(t, g, c.addFile(1, 5000, 1), nil)
-				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-5 || actual > expected {
+				if actual := c.peers[0].maxDeadlineMs.Load(); actual < expected-5 || actual > expected {
 					t.Errorf("deadline_ms is %d with SizeScale %v; expected about %d", actual, sizeScale, expected)
 				}
 			})
