@@ -53,3 +53,15 @@ answer in 141 reads. A file that was deleted while its gateway was down got 404,
 | An owner of release 1 refused a player's range, but fetched its read-ahead: 1.91 times the bytes | The gateway that serves a block reads it ahead: 1.09 times |
 | On a stalled disk, each read-ahead blocked a thread | At most 512 wait |
 | The check for space counted pinned segments as removable, and retained ones as not | It counts those without a pin |
+
+## Uploads that read from peers
+
+Proofs of possession left two paths that read a whole file back. These are seconds for 50 MB on four holders of 5 Mbit/s, with a cold cache.
+
+| Path | Before | Change | After |
+| --- | --- | --- | --- |
+| `aws s3 cp`: the completion reads the parts | 22.2 and 25.7 | The receiving gateway retains each part on its disk | 1.1 to 1.4 in 13 runs; 4.5 in one |
+| `put` under a second name: the gateway needs the MD5 | 25.2 | `put` sends the body instead of [attaching it](transfers.md#attaching-content-to-a-name) | 0.3 |
+
+The slow run fetched about one part. The cause is unconfirmed; it followed an upload of equal parts, whose deletion also removes retained segments.
+Sending the body costs the archivist's uplink what a first upload does. Trusting the client's MD5 would avoid that, but would leave an ETag unverified.

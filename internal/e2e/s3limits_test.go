@@ -63,7 +63,7 @@ func TestS3VersioningIsAlwaysOff(t *testing.T) {
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: new("absent")})), "NoSuchBucket")
 }
 
-// The completion reads its part to verify a checksum, which the peers' uplinks stretch to at least seven seconds.
+// The completion reads its uncached part to verify a checksum, which the peers' uplinks stretch to at least seven seconds.
 func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 	const peerCount, uplinkBytesPerSecond = 3, 100_000
 	for name, expectedCode := range map[string]string{"success": fmt.Sprint(nil), "failure": "BadDigest"} {
@@ -76,6 +76,7 @@ func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 			})
 			content := makeContent(7 * peerCount * uplinkBytesPerSecond)
 			input, checksum := c.uploadParts("video", content), crc32.ChecksumIEEE(content)
+			c.require(os.RemoveAll(filepath.Join(c.getDataDirectory("gateway-0"), "cache")))
 			if name == "failure" {
 				checksum++
 			}

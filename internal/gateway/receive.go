@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/asynchash"
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 )
 
 // initialBodyBytes is the first buffer for a body of unknown length.
@@ -38,6 +39,26 @@ type Upload struct {
 func (u *Upload) Close() {
 	if !u.isClosed.Swap(true) {
 		u.releaseReference()
+	}
+}
+
+// RetainAsPart keeps a stored part of a multipart upload on the disk, as far as it fits, so that the completion need not
+// read it from the holders.
+func (u *Upload) RetainAsPart() {
+	g := u.gateway
+	id, buffer := g.key.ComputeFileID(u.SHA256), bufferpool.Get(cache.SegmentBytes)
+	defer bufferpool.Put(buffer)
+	cipher := g.key.NewFileCipher(id, u.Size)
+	for offset := int64(0); offset < u.Size; offset += cache.SegmentBytes {
+		plain := buffer[:min(cache.SegmentBytes, u.Size-offset)]
+		if u.spooled == nil {
+			plain = u.data[offset:][:len(plain)]
+		} else if u.spooled.readBlocks(plain, offset) != nil {
+			return
+		}
+		if g.reader.Disk.RetainPart(cache.Key{ID: id, Index: offset / cache.SegmentBytes}, cipher, plain) != nil {
+			return
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	spoolFilePrefix = "spool-"
 	// spoolBlockBytes is the unit of a spool file's checksums and copies. It divides partBytes.
-	spoolBlockBytes = 256 << 10
+	spoolBlockBytes = cache.SegmentBytes
 )
 
 var errDamagedSpool = errors.New("the spool file is damaged")

@@ -81,7 +81,11 @@ func (s *Store) PutPart(ctx context.Context, name Name, uploadID string, partNum
 	if err != nil {
 		return nil, err
 	}
-	return s.storeAndChange(ctx, body, attributes.newObject(), change)
+	part, err := s.storeAndChange(ctx, body, attributes.newObject(), change)
+	if err == nil {
+		body.RetainAsPart()
+	}
+	return part, err
 }
 
 // SliceObject describes size bytes from offset of an object, for PutSlice and Stream.

@@ -109,6 +109,8 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 	if options.SHA256, err = b.archive.ComputeUploadHash(ctx, content, size); err != nil {
 		return object, false, err
 	}
+	// To attach known content instead, the gateway would read all of it through the holders' uplinks.
+	options.AlwaysSend = true
 	if options.SHA256 != stored.SHA256 {
 		if stored.SHA256 != "" && !b.options.Overwrite {
 			return object, false, ExplainConflict(newConflictError("%v exists with different content", name))
@@ -122,7 +124,6 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 	}
 	if err == nil && !isUnchanged {
 		// Without Overwrite, the object keeps its metadata.
-		options.AlwaysSend = true
 		object, err = b.archive.PutObject(ctx, name, content, size, options)
 	}
 	hasAttributes := object.ContentType == options.ContentType && (options.ModTime.IsZero() || object.ModTime.Equal(options.ModTime))

@@ -16,6 +16,9 @@ import (
 const (
 	// RetentionTime is how long a segment of an unfinished transfer waits for a retry or a player.
 	RetentionTime = 2 * time.Minute
+	// The newest maxPartSegments segments (64 GiB) of multipart uploads wait up to partRetentionTime for their completions.
+	partRetentionTime = 12 * time.Hour
+	maxPartSegments   = 1 << 18
 	// Operations beyond these limits skip the disk, so that a slow or stalled one costs only hits.
 	maxConcurrentReads  = 256
 	maxConcurrentOffers = 32
@@ -133,10 +136,13 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 	isSpaceLow := d.files.getSpace().isLow()
 	d.editIndex(func(x *index) {
 		sealedBytes := crypt.ComputeSealedSize(int64(len(plain)))
-		if isSpaceLow && len(x.cached) > 0 {
+		switch {
+		case isSpaceLow && x.partRetentions.Len() > 0:
+			x.expireOldestRetention(&x.partRetentions)
+		case isSpaceLow && len(x.cached) > 0:
 			victim, _ := x.selectVictim()
 			x.evictEntry(victim)
-		} else if !isSpaceLow && x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost) {
+		case !isSpaceLow && x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost):
 			pin = Pin{d, x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
 			x.pinEntry(pin.entry)
 			x.cacheEntry(pin.entry)
@@ -227,6 +233,27 @@ func (p Pin) Release(isRetained bool) {
 	})
 }
 
+// RetainPart stores a segment of a multipart upload's part until DropFile or partRetentionTime. It uses only plentiful
+// free space, and is the first to be removed when that runs out.
+func (d *Disk) RetainPart(key Key, cipher *crypt.FileCipher, plain []byte) error {
+	if d.files.getSpace().isLow() {
+		return ErrNoSpace
+	}
+	pin, err := d.Pin(key, cipher, plain, 0)
+	if err != nil {
+		return err
+	}
+	d.editIndex(func(x *index) {
+		if x.unpinEntry(pin.entry); pin.entry.isWritten {
+			x.retainEntry(pin.entry, &x.partRetentions, partRetentionTime)
+		}
+		if x.collectIfUnused(pin.entry); x.partRetentions.Len() > maxPartSegments {
+			x.expireOldestRetention(&x.partRetentions)
+		}
+	})
+	return nil
+}
+
 // EndRetention reports that a retained segment has reached its client.
 func (d *Disk) EndRetention(key Key) {
 	d.editIndex(func(x *index) {
@@ -238,7 +265,7 @@ func (d *Disk) EndRetention(key Key) {
 
 func (x *index) settleEntry(e *entry, isRetained bool) {
 	if x.endRetention(e); isRetained && e.isWritten {
-		e.retention = x.retentions.PushBack(retention{e, time.Now().Add(RetentionTime)})
+		x.retainEntry(e, &x.retentions, RetentionTime)
 	}
 	if e.isWritten && e.cacheIndex < 0 && e.cost > 0 && x.evictFor(e.key, e.diskBytes, e.cost) {
 		x.cacheEntry(e)
@@ -265,8 +292,10 @@ func (d *Disk) ReclaimSpace(length int64) (err error) {
 	d.editIndex(func(x *index) {
 		for limit := x.totalBytes - length; x.totalBytes > limit && err == nil; {
 			switch {
+			case x.partRetentions.Len() > 0:
+				x.expireOldestRetention(&x.partRetentions)
 			case x.retentions.Len() > 0:
-				x.expireOldestRetention()
+				x.expireOldestRetention(&x.retentions)
 			case len(x.cached) > 0:
 				victim, _ := x.selectVictim()
 				x.evictEntry(victim)

@@ -81,7 +81,7 @@ func TestDirectoryMatchesIndexAndPinsStayReadable(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		disk, pins := openTestDisk(t, 3*diskBlockBytes), map[*Pin]byte{}
 		getCipher := func(number byte) *crypt.FileCipher { return crypt.Key{}.NewFileCipher(makeKey(int(number), 0).ID, 1) }
-		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 4), 1, 40).Draw(r, "actions") {
+		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 5), 1, 40).Draw(r, "actions") {
 			number := rapid.ByteRange(0, 5).Draw(r, "file")
 			key := makeKey(int(number), 0)
 			switch disk.RecordAccess(key); action {
@@ -93,6 +93,8 @@ func TestDirectoryMatchesIndexAndPinsStayReadable(t *testing.T) {
 				pins[&pin] = number
 			case 2:
 				disk.DropFile(key.ID)
+			case 5:
+				_ = disk.RetainPart(key, getCipher(number), []byte{number}) // The disk may be low on space.
 			default:
 				for pin, pinned := range pins {
 					if pinned == number {
@@ -143,5 +145,30 @@ func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
 		}
 		pin.Release(true)
 		testutil.RequireNoError(t, disk.ReclaimSpace(diskBlockBytes))
+	}
+}
+
+func TestRetainedPartEndsWithDeleteExpiryOrLowSpace(t *testing.T) {
+	key, otherKey := makeKey(1, 0), makeKey(2, 0)
+	cipher := crypt.Key{}.NewFileCipher(key.ID, 1)
+	for name, endRetention := range map[string]func(*Disk){
+		"delete":   func(disk *Disk) { disk.DropFile(key.ID) },
+		"expiry":   func(disk *Disk) { disk.index.expireRetentions(time.Now().Add(partRetentionTime)) },
+		"transfer": func(disk *Disk) { testutil.RequireNoError(t, disk.ReclaimSpace(1)) },
+		"offer":    func(disk *Disk) { disk.Offer(otherKey, cipher, []byte{1}, 1) },
+	} {
+		disk, measuredAt := openTestDisk(t, SegmentBytes), time.Now().Add(time.Hour)
+		disk.files.space.Store(&diskSpace{1 << 30, 1 << 30, measuredAt})
+		testutil.RequireNoError(t, disk.RetainPart(key, cipher, []byte{1}))
+		if disk.index.expireRetentions(time.Now().Add(time.Hour)); disk.Get(key, cipher) == nil || disk.GetCachedBytes() != 0 {
+			t.Fatal("after an hour, the part is missing or uses the cache's capacity")
+		}
+		disk.files.space.Store(&diskSpace{0, 1 << 30, measuredAt})
+		if err := disk.RetainPart(otherKey, cipher, []byte{1}); !errors.Is(err, ErrNoSpace) {
+			t.Errorf("RetainPart on a full disk returned %v; expected %v", err, ErrNoSpace)
+		}
+		if endRetention(disk); disk.GetTransferBytes() != 0 {
+			t.Errorf("%s: %d bytes remain", name, disk.GetTransferBytes())
+		}
 	}
 }

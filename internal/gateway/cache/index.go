@@ -38,6 +38,7 @@ type entry struct {
 
 type retention struct {
 	entry     *entry
+	queue     *list.List
 	expiresAt time.Time
 }
 
@@ -49,8 +50,8 @@ type index struct {
 	// largeFiles has the entries from segment smallFileSegments on, by file.
 	largeFiles map[crypt.FileID]map[*entry]struct{}
 	cached     []*entry
-	// retentions is in order of expiry.
-	retentions                           list.List
+	// The retentions of reads, and those of the parts of multipart uploads, are each in order of expiry.
+	retentions, partRetentions           list.List
 	cachedBytes, pinnedBytes, totalBytes int64
 	garbage                              []*entry
 }
@@ -143,22 +144,30 @@ func (x *index) evictEntry(e *entry) {
 	x.collectIfUnused(e)
 }
 
+// retainEntry replaces the entry's retention. All retentions of a queue must have the same duration.
+func (x *index) retainEntry(e *entry, queue *list.List, duration time.Duration) {
+	x.endRetention(e)
+	e.retention = queue.PushBack(retention{e, queue, time.Now().Add(duration)})
+}
+
 func (x *index) endRetention(e *entry) {
 	if e.retention != nil {
-		x.retentions.Remove(e.retention)
+		e.retention.Value.(retention).queue.Remove(e.retention)
 		e.retention = nil
 	}
 }
 
 // expireRetentions ends the retentions that are due at now.
 func (x *index) expireRetentions(now time.Time) {
-	for x.retentions.Len() > 0 && !x.retentions.Front().Value.(retention).expiresAt.After(now) {
-		x.expireOldestRetention()
+	for _, queue := range []*list.List{&x.retentions, &x.partRetentions} {
+		for queue.Len() > 0 && !queue.Front().Value.(retention).expiresAt.After(now) {
+			x.expireOldestRetention(queue)
+		}
 	}
 }
 
-func (x *index) expireOldestRetention() {
-	e := x.retentions.Front().Value.(retention).entry
+func (x *index) expireOldestRetention(queue *list.List) {
+	e := queue.Front().Value.(retention).entry
 	x.endRetention(e)
 	x.collectIfUnused(e)
 }

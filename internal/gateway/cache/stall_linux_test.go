@@ -40,7 +40,7 @@ func TestStalledDiskBlocksBoundedNumberOfPins(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer pipe.Close()
 	for range pinCount - 1 {
-		<-results
+		_ = <-results // Blocked pins now succeed, and the others were refused.
 	}
 }
 

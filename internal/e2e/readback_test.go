@@ -1,0 +1,39 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+)
+
+func TestUploadsReadNoContentBackFromPeers(t *testing.T) {
+	// The first part is spooled, and the second is received in memory.
+	const firstPartBytes, size = 9<<20 + 1, 10 << 20
+	for name, uploadContent := range map[string]func(c *s3Cluster, key string, content []byte){
+		"multipart": func(c *s3Cluster, key string, content []byte) {
+			mustSucceed(c.clients[0].CompleteMultipartUpload(c.t.Context(), c.uploadParts(key, content[:firstPartBytes], content[firstPartBytes:])))(c.t)
+		},
+		"put": func(c *s3Cluster, key string, content []byte) {
+			path := filepath.Join(c.t.TempDir(), "file")
+			c.require(os.WriteFile(path, content, 0o600))
+			c.runClient(cliutil.ExitSuccess, "put", path, *s3Bucket+"/"+key)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, content := startSmallS3Cluster(t), makeContent(size)
+			for index := range 2 {
+				uploadContent(c, fmt.Sprint("key-", index), content)
+			}
+			// A slow disk adds the start of a fetch.
+			if _, servedBytes := c.collectServedBytes(); servedBytes >= size {
+				t.Errorf("two uploads of %d bytes read %d bytes from peers", size, servedBytes)
+			}
+			c.expectObject("key-1", content)
+		})
+	}
+}
