@@ -19,18 +19,18 @@ func createPipe(t *testing.T, path string) {
 
 func TestStalledDiskBlocksBoundedNumberOfPins(t *testing.T) {
 	const pinCount = 600
-	disk, key, results := openTestDisk(t, 0), makeKey(1, 0), make(chan error, pinCount)
+	disk, key, results := openTestDisk(t, 0), makeKey(1, 0), make(chan bool, pinCount)
 	path := disk.files.getPath(key, disk.files.newSerial()+1)
 	createPipe(t, path)
 	for range pinCount {
 		go func() {
 			_, err := disk.Pin(key, crypt.Key{}.NewFileCipher(key.ID, 1), []byte{1}, 1)
-			results <- err
+			results <- err == nil
 		}()
 	}
 	select {
-	case err := <-results:
-		if err == nil {
+	case isPinned := <-results:
+		if isPinned {
 			t.Error("a pin succeeded on a stalled disk")
 		}
 	case <-time.After(20 * time.Second):
@@ -40,7 +40,7 @@ func TestStalledDiskBlocksBoundedNumberOfPins(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer pipe.Close()
 	for range pinCount - 1 {
-		_ = <-results // Blocked pins now succeed, and the others were refused.
+		<-results
 	}
 }
 
