@@ -67,7 +67,7 @@ type mockPeer struct {
 	readCount, readBytes, appendCount        atomic.Int64
 	locateCount                              atomic.Int64
 	claimedGeneration                        atomic.Uint64
-	maxDeadlineMs                            atomic.Int32
+	lastDeadlineMs, maxDeadlineMs            atomic.Int32
 
 	mutex              sync.Mutex
 	files              map[crypt.FileID][]byte
@@ -119,6 +119,7 @@ func (p *mockPeer) corruptChunk(id crypt.FileID, index int64) {
 
 func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
 	p.readCount.Add(1)
+	p.lastDeadlineMs.Store(request.DeadlineMs)
 	p.mutex.Lock()
 	p.maxDeadlineMs.Store(max(p.maxDeadlineMs.Load(), request.DeadlineMs))
 	sealed := p.files[crypt.FileID(request.FileId)]

@@ -91,7 +91,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 		}
 		c.peers[1].uplink.Store(100_000)
 		expectRead(t, owner, c.addFile(0, 6*partBytes, 2), nil)
-		if actual := c.peers[1].maxDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
+		if actual := c.peers[1].lastDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
 			t.Errorf("deadline_ms of a late read's last request is %d; expected %v", actual, link.DeferredDeadline)
 		}
 	})
