@@ -5,7 +5,7 @@ import "slices"
 const (
 	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
 	// an outage concentrates its unreachable time in the worst hour.
-	zoneOutageProbability    = 0.004
+	zoneOutageProbability    = 0.002
 	networkOutageProbability = 0.05
 	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
 	minCost = 1e-20
@@ -46,6 +46,14 @@ func (s *holderSet) reset(population *Population) {
 		s.slotCosts[slot], s.weekendCosts[slot] = 1, population.weekend.weight
 	}
 	s.weekendCost = slotCount * population.weekend.weight
+}
+
+// loadHolders replaces the set by the holders of an existing volume.
+func (s *holderSet) loadHolders(population *Population, holders []PeerIndex) {
+	s.reset(population)
+	for _, holder := range holders {
+		s.addHolder(holder, &population.profiles[holder], population.estimateSurvival(holder), population.Classify(holder).IsReachable())
+	}
 }
 
 // addHolder adds a holder whose copy still exists with probability survival.

@@ -31,7 +31,7 @@ const (
 	neighborSlotWeight = 0.15
 	// noiseMultiple is the multiple of a daily pattern's estimated noise that is removed from it. It exceeds 1 because
 	// placement selects the peers whose noise looks most useful.
-	noiseMultiple = 1.5
+	noiseMultiple = 1.75
 	// maxOnlineProbability reserves probability for failures that no history shows.
 	maxOnlineProbability = 0.995
 )
@@ -173,17 +173,17 @@ func (p *Population) updateForecast(index PeerIndex) {
 		}
 		result.onlineProbabilities[slot] = min(probability, maxOnlineProbability)
 	}
-	p.updateWeights(index)
 	profile.weekendPresence = p.weekend.estimatePresence(&h.week)
 
 	p.updateRates(&result.rates[departure], departure, periodicityClass, &h.departures, &h.onlineHours)
 	p.updateRates(&result.rates[arrival], arrival, periodicityClass, &h.arrivals, &h.absentHours)
+	p.updateWeights(index)
 }
 
 // updateWeights recomputes a peer's placement weights from its forecast and its uplink.
 func (p *Population) updateWeights(index PeerIndex) {
 	peer, profile := &p.peers[index], &p.profiles[index]
-	discount := computeCopyDiscount(peer.uplink)
+	discount := computeCopyDiscount(peer.uplink, float64(peer.forecast.rates[departure].mean))
 	for slot, probability := range &peer.forecast.onlineProbabilities {
 		profile.weights[slot] = 1 - (1-discount)*probability
 	}

@@ -13,10 +13,13 @@ const (
 	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
 	swapPassCount = 2
 	// gapWeight is the score, as a multiple of a typical set's cost, of a destination's departure before a holder returns.
-	gapWeight = 6
+	gapWeight = 2
 	// Prices are relative to a typical set's cost, or to negligibleCost if that is higher. Where sets are safe anyway,
 	// load is therefore spread instead of being concentrated for no measurable gain.
 	negligibleCost = 1e-6
+	// For a further holder, prices are relative to at least additionCostShare of the set's own cost. Otherwise they would
+	// be negligible for the weak sets that need repair, which in time place every copy.
+	additionCostShare = 0.2
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )
@@ -138,17 +141,9 @@ func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64,
 
 // prepareAddition sets p.set to the holders of an existing volume and returns a search for one more.
 func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search {
-	population := p.population
-	p.set.reset(population)
-	for _, holder := range holders {
-		state := population.Classify(holder)
-		p.set.addHolder(holder, &population.profiles[holder], population.estimateSurvival(holder), state.IsReachable())
-	}
-	referenceCost := p.typicalCost
-	if p.selectionCount == 0 {
-		referenceCost = p.set.computeCost()
-	}
-	s := search{pricing: p.newPricing(volumeBytes), costScale: 1 / max(referenceCost, negligibleCost), best: noPeer, bestScore: math.Inf(1)}
+	p.set.loadHolders(p.population, holders)
+	referenceCost := max(p.typicalCost, additionCostShare*p.set.computeCost(), negligibleCost)
+	s := search{pricing: p.newPricing(volumeBytes), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
 	s.unservedShare = p.computeUnservedShare(&s.pricing)
 	return s
 }

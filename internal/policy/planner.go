@@ -9,20 +9,17 @@ import (
 const (
 	// A peer's price, as a fraction of a typical set's cost, is basePrice at its fair load and grows by a factor of
 	// exp(priceSteepness) with each further multiple of it.
-	basePrice      = 0.002
+	basePrice      = 0.004
 	priceSteepness = 2
 	// loadLimit is the multiple of its fair load at which a peer is selected only if no other peer is eligible.
 	loadLimit = 5
 	// fullDiskPrice is added times the eighth power of the peer's disk utilization.
 	fullDiskPrice = 0.2
-	// uplinkPrice is added times the square of the days that the peer would need to send its load, up to maxUplinkDays.
-	uplinkPrice   = 0.2
-	maxUplinkDays = 1.5
 	// A band's price is 1 when its peers' mean load is bandLoadTarget times the mean of all peers, and grows by a factor
 	// of exp(bandSteepness) with each further multiple. The first band's target is lower, because its peers are worth a
 	// higher price and must stay below 3 times the mean: 15% of all bytes.
-	bandLoadTarget       = 2.65
-	stableBandLoadTarget = 2.58
+	bandLoadTarget       = 2.8
+	stableBandLoadTarget = 2.68
 	bandSteepness        = 10
 	// A band is overloaded from bandLoadLimit times the mean.
 	bandLoadLimit = 2.9
@@ -172,9 +169,7 @@ func (p *pricing) computePrice(profile *placementProfile, load int64) float64 {
 		return overloadPrice * float64(max(ratio, utilization*loadLimit))
 	}
 	squared := utilization * utilization
-	uplinkDays := min(float32(load)*p.shardCount/(float32(profile.uplinkUnits)*(uplinkUnit*float32(day/time.Second))), maxUplinkDays)
-	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + uplinkPrice*uplinkDays*uplinkDays +
-		fullDiskPrice*(squared*squared)*(squared*squared))
+	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + fullDiskPrice*(squared*squared)*(squared*squared))
 }
 
 // hasCapacity reports whether the volume can fit on the peer, given only this shard's load.

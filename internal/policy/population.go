@@ -39,6 +39,7 @@ type Population struct {
 	onlineCount                                        int
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
+	memberCount     int
 	// meanOnlineUplink is the sum of uplink times availability over the members.
 	meanOnlineUplink float64
 	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
@@ -264,6 +265,7 @@ func (p *Population) adjustTotals(index PeerIndex, delta int32) {
 	peer, status, profile := &p.peers[index], &p.statuses[index], &p.profiles[index]
 	if status.isMember {
 		p.memberLoadShare += float64(delta) * float64(profile.loadShare)
+		p.memberCount += int(delta)
 		p.meanOnlineUplink += float64(delta) * peer.uplink * float64(peer.forecast.availability)
 	}
 	if status.presence != Online {

@@ -10,9 +10,14 @@ import (
 const (
 	// repairPrice is the number of unreachable hours that one repair is worth. It grows by a factor of slotPriceGrowth
 	// with each occupied slot, because a volume at the copy limit cannot be repaired at all.
-	repairPrice     = 0.0013
+	repairPrice     = 0.0012
 	slotPriceGrowth = 1.3
 	maxPricedSpares = 3
+	// A weak set needs a further copy soon in any case, so waiting saves less. The price falls in proportion to the set's
+	// cost, down to minPriceShare. It would reach 0 at weakSetCost, or at weakSetMultiple times a new set's cost if higher.
+	weakSetCost     = 0.05
+	weakSetMultiple = 8
+	minPriceShare   = 0.1
 	// minSurvivingCopies is the expected number of existing copies below which a volume is repaired at once.
 	minSurvivingCopies = 3
 	// A volume waits below floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
@@ -26,9 +31,8 @@ const (
 
 	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
 	maxPeerTransfers = 4
-	// A source takes a further transfer only if repairUplinkShare of its uplink sends all within maxSourceBacklog.
-	repairUplinkShare = 0.5
-	maxSourceBacklog  = time.Minute
+	// A source takes a further transfer only if it is expected to send all within maxSourceBacklog.
+	maxSourceBacklog = time.Minute
 	// The cluster runs one transfer per onlinePeersPerTransfer online peers, and each shard at least minShardTransfers.
 	onlinePeersPerTransfer = 1
 	minShardTransfers      = 16
@@ -175,8 +179,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		volume.WaitUntil = population.now + min(blockedWait, settings.getMaxRepairDelay())
 		return repair, false
 	}
-	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
-	repair.risk = p.estimateWaitingCost(volume) / float32(price)
+	repair.risk = p.estimateRisk(volume, usedSpares)
 	deadline := volume.BelowFloorSince + settings.getMaxRepairDelay()
 	if repair.risk >= 1 || population.now >= deadline || !p.isWaitingSafe(volume.Holders) {
 		return repair, true
@@ -184,6 +187,19 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 	wait := time.Duration(min(max(float64(waitPerMargin)*float64(1/repair.risk-1), float64(minWait)), float64(maxWait)))
 	volume.WaitUntil = min(population.now+wait, population.now.Truncate(slotDuration)+slotDuration, deadline)
 	return repair, false
+}
+
+// estimateRisk returns the cost of waiting divided by the price of a repair.
+func (p *Planner) estimateRisk(volume *Volume, usedSpares int) float32 {
+	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
+	risk := float64(p.estimateWaitingCost(volume)) / price
+	// Most volumes are so far from a repair that the set's cost cannot matter.
+	if risk < minPriceShare/2 {
+		return float32(risk)
+	}
+	p.set.loadHolders(p.population, volume.Holders)
+	weakness := p.set.computeCost() / max(weakSetCost, weakSetMultiple*p.typicalCost)
+	return float32(risk / max(1-weakness, minPriceShare))
 }
 
 // isWaitingSafe reports whether enough copies probably still exist, and some reachable holder has a history.
@@ -206,7 +222,7 @@ func (p *Planner) selectSource(volume *Volume) PeerIndex {
 		if p.population.Classify(holder) != StateOnline || budget.outgoingCount >= maxPeerTransfers {
 			continue
 		}
-		seconds := float64(budget.outgoingBytes+volume.Bytes+1) / (repairUplinkShare * p.population.peers[holder].uplink)
+		seconds := p.estimateTransferSeconds(holder, budget.outgoingBytes+volume.Bytes+1)
 		isWithinBudget := budget.outgoingCount == 0 || seconds*float64(p.shardCount) <= maxSourceBacklog.Seconds()
 		if isWithinBudget && seconds < bestSeconds {
 			best, bestSeconds = holder, seconds

@@ -14,7 +14,7 @@ const (
 	// if they share a zone or a network. Like the outage weights of placement, they favor the worst hour.
 	baseOutageRate    = 0.00001
 	zoneOutageRate    = 0.0001
-	networkOutageRate = 0.005
+	networkOutageRate = 0.02
 )
 
 // intervalEnds divide the next 12 hours into the intervals of a forecast, finest first.
@@ -111,7 +111,7 @@ func (p *Planner) forecastReachable(volume *Volume) (result reachableForecast) {
 			continue
 		}
 		factors, rates := population.profiles[holder].factors, p.forecastRates(holder, departure, population.getAge(holder))
-		windowHours += reactionHours + float32(float64(volume.Bytes)/(repairUplinkShare*population.peers[holder].uplink)/time.Hour.Seconds())
+		windowHours += reactionHours + float32(p.estimateTransferSeconds(holder, volume.Bytes)/time.Hour.Seconds())
 		result.escalationRates.add(rates)
 		result.returnRates.add(p.forecastRates(holder, arrival, 0))
 		if count++; count == 1 {

@@ -23,13 +23,11 @@ func (p *Population) SelectSurplusHolder(holders, candidates []PeerIndex) PeerIn
 	var set holderSet
 	best, bestQuality := noPeer, setQuality{groupCount: -1}
 	for _, candidate := range slices.Backward(candidates) {
-		set.reset(p)
+		remaining := slices.DeleteFunc(slices.Clone(holders), func(holder PeerIndex) bool { return holder == candidate })
+		set.loadHolders(p, remaining)
 		var factors []Factors
-		for _, holder := range holders {
-			if holder != candidate {
-				set.addHolder(holder, &p.profiles[holder], p.estimateSurvival(holder), p.Classify(holder).IsReachable())
-				factors = append(factors, p.GetFactors(holder))
-			}
+		for _, holder := range remaining {
+			factors = append(factors, p.GetFactors(holder))
 		}
 		if quality := (setQuality{countRequiredGroups(factors), countRequiredGroups(set.spread), set.computeCost()}); quality.compare(bestQuality) > 0 {
 			best, bestQuality = candidate, quality

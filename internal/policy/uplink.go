@@ -1,8 +1,6 @@
 package policy
 
-import (
-	"cmp"
-)
+import "cmp"
 
 // Uplinks are in bytes per second.
 const (
@@ -10,31 +8,46 @@ const (
 	// assumedUplink is that of a peer without a measurement. maxUplink bounds a measurement, which the peer reports itself.
 	assumedUplink, maxUplink = 15 * megabit, 1000 * megabit
 	uplinkUnit               = 10_000
-	// A holder with halfCopyUplink halves its set's cost while it is online. A read needs twice that to meet its deadline.
-	halfCopyUplink = 2 * megabit
+	// A holder with halfCopyUplink halves its set's cost while it is online. A read needs 4 Mbit/s to meet its deadline.
+	halfCopyUplink = 3 * megabit
 	// A peer with maxShareUplink has the fair load of the largest quota.
-	maxShareUplink = 200 * megabit
+	maxShareUplink = 300 * megabit
 )
 
 const (
-	// minCopyDiscount is the copy discount of a holder with ample uplink.
-	minCopyDiscount = 0.03
+	// minCopyDiscount is the copy discount of a steady holder with ample uplink.
+	minCopyDiscount = 0.008
+	// interruptionDiscount is added times the holder's departures per hour, divided by its uplink in Mbit/s.
+	interruptionDiscount = 12
+	maxCopyDiscount      = 0.95
+
 	// A peer's price rises by up to coveragePrice until its coverage reaches targetCoverage. That exceeds 1 because
 	// peers that need more reads share some of their volumes.
-	coveragePrice  = 2
-	targetCoverage = 2.5
-	// servingShare is the share of the time in which a typical holder is online to serve reads.
-	servingShare = 0.7
+	coveragePrice  = 1.4
+	targetCoverage = 2.7
+
+	// A transfer takes baseSlowdown times as long as the source's uplink allows, plus loadSlowdown for each multiple of
+	// the mean load that the source stores, up to maxRelativeLoad.
+	baseSlowdown    = 1.5
+	loadSlowdown    = 1.5
+	maxRelativeLoad = 10
 )
 
 // estimateUplink returns the measured uplink, within the volunteer's limit.
 func (s PeerSpec) estimateUplink() float64 {
-	return float64(min(cmp.Or(max(s.MeasuredUplinkBytesPerSecond, 0), assumedUplink), cmp.Or(max(s.UplinkBytesPerSecond, 0), maxUplink), maxUplink))
+	measured, limit := max(s.MeasuredUplinkBytesPerSecond, 0), max(s.UplinkBytesPerSecond, 0)
+	return float64(min(cmp.Or(measured, assumedUplink), cmp.Or(limit, maxUplink), maxUplink))
 }
 
-// computeCopyDiscount returns the factor by which an online holder with this uplink multiplies its set's cost.
-func computeCopyDiscount(uplink float64) float32 {
-	return float32(minCopyDiscount + (1-minCopyDiscount)/(1+uplink*uplink/(halfCopyUplink*halfCopyUplink)))
+// GetUplink returns the uplink that the policy assumes for the peer.
+func (p *Population) GetUplink(index PeerIndex) float64 { return p.peers[index].uplink }
+
+// computeCopyDiscount returns the factor by which an online holder multiplies its set's cost. A slow holder is worth
+// less for two reasons: alone it cannot meet a read's deadline, and it may depart before it has sent a repair.
+func computeCopyDiscount(uplink, departuresPerHour float64) float32 {
+	deadlineRisk := 1 / (1 + uplink*uplink/(halfCopyUplink*halfCopyUplink))
+	interruptionRisk := interruptionDiscount * departuresPerHour * megabit / uplink
+	return float32(min(minCopyDiscount+deadlineRisk+interruptionRisk, maxCopyDiscount))
 }
 
 // computeCoverage returns the peer's share of the volumes divided by its share of the online uplinks. Below 1, reads
@@ -43,23 +56,28 @@ func (p *pricing) computeCoverage(profile *placementProfile, load int64) float32
 	return (float32(load) + p.slack/2) / (float32(profile.uplinkUnits)*p.loadPerUplinkUnit + 1)
 }
 
-// computeUnservedShare estimates the share of p.set's reads that is left after each holder has taken the part that
-// fills its uplink.
+// computeUnservedShare estimates the share of p.set's reads that is left after each online holder has taken the part
+// that fills its uplink.
 func (p *Planner) computeUnservedShare(prices *pricing) float32 {
-	share := float32(1)
+	population, share := p.population, float32(1)
 	for _, holder := range p.set.excluded {
-		if p.population.Classify(holder) != StateExpired {
-			share *= 1 - servingShare/max(prices.computeCoverage(&p.population.profiles[holder], p.loads[holder]), 1)
+		if population.Classify(holder) != StateExpired {
+			coverage := prices.computeCoverage(&population.profiles[holder], p.loads[holder])
+			share *= 1 - population.peers[holder].forecast.availability/max(coverage, 1)
 		}
 	}
 	return share
 }
 
-// computeCoveragePrice is lowest for a peer whose uplink lacks volumes, in a set whose reads lack uplink.
+// computeCoveragePrice favors peers whose uplinks lack volumes, as far as the set's reads lack uplink.
 func (s *search) computeCoveragePrice(profile *placementProfile, load int64) float64 {
 	ratio := min(s.computeCoverage(profile, load)/targetCoverage, 1)
 	return float64(coveragePrice * s.unservedShare * ratio * ratio)
 }
 
-// GetUplink returns the uplink that the policy assumes for the peer.
-func (p *Population) GetUplink(index PeerIndex) float64 { return p.peers[index].uplink }
+// estimateTransferSeconds returns the time that a source needs to send bytes beside its reads. A gateway reads from
+// holders in proportion to their idle uplinks, so the busy share grows with a peer's load, whatever its uplink.
+func (p *Planner) estimateTransferSeconds(source PeerIndex, bytes int64) float64 {
+	relativeLoad := float64(p.loads[source]) * float64(p.population.memberCount) / float64(max(p.memberLoad, 1))
+	return float64(bytes) / p.population.peers[source].uplink * (baseSlowdown + loadSlowdown*min(relativeLoad, maxRelativeLoad))
+}

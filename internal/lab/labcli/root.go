@@ -25,6 +25,7 @@ func NewRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newCompareCommand(),
 		newDemoCommand(),
+		newEvaluateCommand(),
 		newGroupsCommand(),
 		newHouseholdCommand(),
 		newImportHistoryCommand(),

@@ -58,8 +58,10 @@ type Options struct {
 	Step time.Duration
 	// RepairDelay is the time for which a volume is below floor before the policy sees it.
 	RepairDelay time.Duration
-	Scenario    Scenario
-	Logger      *slog.Logger
+	// IsSerial runs all shards on one goroutine, which is faster when every core has a run of its own.
+	IsSerial bool
+	Scenario Scenario
+	Logger   *slog.Logger
 }
 
 // NewDefaultOptions returns the product's settings and the archive's load.
@@ -70,8 +72,8 @@ func NewDefaultOptions() Options {
 	return Options{
 		Settings: settings, Seed: 1, WarmupDays: 7,
 		BytesPerPeer: 10e9, VolumeBytes: defaults.MaxVolumeBytes,
-		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve half.
-		ReadBytesPerSecond: 1_000_000,
+		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve three quarters.
+		ReadBytesPerSecond: 500_000,
 		DetectionDelay:     wire.SilenceIntervals * defaults.GetHeartbeatInterval(), Step: 30 * time.Second,
 		Scenario: Scenario{OutageHours: 12},
 		Logger:   slog.New(slog.DiscardHandler),

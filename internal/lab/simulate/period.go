@@ -15,6 +15,7 @@ type PeriodReport struct {
 	LateReadPPM                float64 `json:"late_read_ppm,omitempty"`
 	WorstHourLateReadPPM       float64 `json:"worst_hour_late_read_ppm,omitempty"`
 
+	UploadPercentPerDay      float64         `json:"upload_percent_per_day"`
 	RepairPercentPerDay      float64         `json:"repair_percent_per_day"`
 	PeakRepairPercentPerHour float64         `json:"peak_repair_percent_per_hour"`
 	RepairBreakdown          RepairBreakdown `json:"repair_breakdown_percent_per_day"`
@@ -55,6 +56,7 @@ func (s *simulation) summarizePeriod(hours []HourReport) (r PeriodReport) {
 	r.UnavailablePPM = 1e6 * stats.DivideOrZero(sum.unavailableSeconds, sum.storedSeconds)
 	r.LowUplinkPPM = 1e6 * stats.DivideOrZero(sum.lowUplinkSeconds, sum.storedSeconds)
 	percentPerByte := stats.DivideOrZero(100*day.Seconds(), sum.storedSeconds*float64(s.options.VolumeBytes))
+	r.UploadPercentPerDay = percentPerByte * float64(sum.uploadedVolumes) * float64(s.options.VolumeBytes)
 	r.RepairPercentPerDay = percentPerByte * sum.repairBytes
 	r.RepairBreakdown.addScaled(&sum.breakdown, percentPerByte)
 	r.MeanCountedCopies, r.StablePeerReadShare = stats.DivideOrZero(countedCopies, volumeCount), stats.DivideOrZero(stableReadRate, readRate)

@@ -39,8 +39,9 @@ type totals struct {
 	storedSeconds, unavailableSeconds, lowUplinkSeconds float64
 	repairBytes                                         float64
 	// breakdown is in bytes.
-	breakdown                                       RepairBreakdown
-	initialCopies, startedRepairs, completedRepairs int
+	breakdown                        RepairBreakdown
+	uploadedVolumes, initialCopies   int
+	startedRepairs, completedRepairs int
 }
 
 func (t *totals) add(other *totals) {
@@ -49,6 +50,7 @@ func (t *totals) add(other *totals) {
 	t.lowUplinkSeconds += other.lowUplinkSeconds
 	t.repairBytes += other.repairBytes
 	t.breakdown.addScaled(&other.breakdown, 1)
+	t.uploadedVolumes += other.uploadedVolumes
 	t.initialCopies += other.initialCopies
 	t.startedRepairs += other.startedRepairs
 	t.completedRepairs += other.completedRepairs
@@ -233,6 +235,7 @@ func (h *shard) uploadVolumes() {
 		}
 		h.adjustReachableCount(id, int16(len(holders)))
 		h.recordCopyCount(id)
+		h.totals.uploadedVolumes++
 		h.totals.initialCopies += len(holders)
 		h.maxCountedCopies = max(h.maxCountedCopies, len(holders))
 	}

@@ -213,7 +213,7 @@ func (s *simulation) runStep() {
 
 // runShards calls function for every shard, and returns when all calls have returned.
 func (s *simulation) runShards(function func(*shard)) {
-	if runtime.GOMAXPROCS(0) == 1 {
+	if s.options.IsSerial || runtime.GOMAXPROCS(0) == 1 {
 		for _, current := range s.shards {
 			function(current)
 		}
