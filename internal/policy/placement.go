@@ -13,13 +13,13 @@ const (
 	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
 	swapPassCount = 2
 	// gapWeight is the score, as a multiple of a typical set's cost, of a destination's departure before a holder returns.
-	gapWeight = 2
+	gapWeight = 1
 	// Prices are relative to a typical set's cost, or to negligibleCost if that is higher. Where sets are safe anyway,
 	// load is therefore spread instead of being concentrated for no measurable gain.
-	negligibleCost = 1e-6
+	negligibleCost = 1e-5
 	// For a further holder, prices are relative to at least additionCostShare of the set's own cost. Otherwise they would
 	// be negligible for the weak sets that need repair, which in time place every copy.
-	additionCostShare = 0.2
+	additionCostShare = 0.1
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )

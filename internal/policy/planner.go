@@ -9,20 +9,20 @@ import (
 const (
 	// A peer's price, as a fraction of a typical set's cost, is basePrice at its fair load and grows by a factor of
 	// exp(priceSteepness) with each further multiple of it.
-	basePrice      = 0.004
+	basePrice      = 0.003
 	priceSteepness = 2
 	// loadLimit is the multiple of its fair load at which a peer is selected only if no other peer is eligible.
 	loadLimit = 5
 	// fullDiskPrice is added times the eighth power of the peer's disk utilization.
-	fullDiskPrice = 0.2
+	fullDiskPrice = 0.3
 	// A band's price is 1 when its peers' mean load is bandLoadTarget times the mean of all peers, and grows by a factor
 	// of exp(bandSteepness) with each further multiple. The first band's target is lower, because its peers are worth a
 	// higher price and must stay below 3 times the mean: 15% of all bytes.
 	bandLoadTarget       = 2.8
-	stableBandLoadTarget = 2.68
+	stableBandLoadTarget = 2.72
 	bandSteepness        = 10
 	// A band is overloaded from bandLoadLimit times the mean.
-	bandLoadLimit = 2.9
+	bandLoadLimit = 2.92
 	// priceResolution is the number of price table entries per multiple of the fair load.
 	priceResolution = 128
 	// overloadPrice exceeds the score of every peer that is under loadLimit.

@@ -15,8 +15,8 @@ const (
 	maxPricedSpares = 3
 	// A weak set needs a further copy soon in any case, so waiting saves less. The price falls in proportion to the set's
 	// cost, down to minPriceShare. It would reach 0 at weakSetCost, or at weakSetMultiple times a new set's cost if higher.
-	weakSetCost     = 0.05
-	weakSetMultiple = 8
+	weakSetCost     = 0.08
+	weakSetMultiple = 6
 	minPriceShare   = 0.1
 	// minSurvivingCopies is the expected number of existing copies below which a volume is repaired at once.
 	minSurvivingCopies = 3

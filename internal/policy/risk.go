@@ -10,6 +10,8 @@ const (
 
 	// reactionHours covers the detection of a departure and the start of a transfer.
 	reactionHours = 2.0 / 60
+	// slowHolderWaitingCost is the waiting cost of a volume whose reads are already late.
+	slowHolderWaitingCost = 0.1
 	// These are the rates per hour at which all reachable holders depart together: for an unknown reason, and further
 	// if they share a zone or a network. Like the outage weights of placement, they favor the worst hour.
 	baseOutageRate    = 0.00001
@@ -90,8 +92,9 @@ func (p *Planner) estimateGapRisk(index PeerIndex, gap *waitForecast) (risk floa
 	return risk
 }
 
-// reachableForecast holds rates per hour for a volume's reachable holders.
+// reachableForecast holds rates per hour for those reachable holders of a volume that can serve a read in time.
 type reachableForecast struct {
+	holderCount int
 	// lossRates is for the departure of all of them, too close together for a transfer to finish in between.
 	lossRates intervalValues
 	// escalationRates is for the departure of one of several, after which the volume is assessed again.
@@ -103,18 +106,17 @@ type reachableForecast struct {
 func (p *Planner) forecastReachable(volume *Volume) (result reachableForecast) {
 	population := p.population
 	var first Factors
-	var count int
 	var windowHours float32
 	sharesZone, sharesNetwork := true, true
 	for _, holder := range volume.Holders {
-		if !population.Classify(holder).IsReachable() {
+		if !population.Classify(holder).IsReachable() || population.peers[holder].uplink < minReadUplink {
 			continue
 		}
 		factors, rates := population.profiles[holder].factors, p.forecastRates(holder, departure, population.getAge(holder))
 		windowHours += reactionHours + float32(p.estimateTransferSeconds(holder, volume.Bytes)/time.Hour.Seconds())
 		result.escalationRates.add(rates)
 		result.returnRates.add(p.forecastRates(holder, arrival, 0))
-		if count++; count == 1 {
+		if result.holderCount++; result.holderCount == 1 {
 			result.lossRates, first = rates, factors
 			continue
 		}
@@ -123,7 +125,7 @@ func (p *Planner) forecastReachable(volume *Volume) (result reachableForecast) {
 		}
 		sharesZone, sharesNetwork = sharesZone && factors.Zone == first.Zone, sharesNetwork && factors.Network == first.Network
 	}
-	if count == 1 {
+	if result.holderCount == 1 {
 		result.escalationRates = intervalValues{}
 		return result
 	}
@@ -163,6 +165,9 @@ func forecastOutageHours(returnRates, ownReturnRates intervalValues) (hours inte
 // plans "wait until the end of an interval, then repair", it takes the one for which that ratio is lowest.
 func (p *Planner) estimateWaitingCost(volume *Volume) float32 {
 	returnRates, reachable := p.forecastReturnRates(volume.Holders), p.forecastReachable(volume)
+	if reachable.holderCount == 0 {
+		return slowHolderWaitingCost
+	}
 	outageHours := forecastOutageHours(returnRates, reachable.returnRates)
 	reachable.escalationRates.add(returnRates)
 	var lostHours, avoidedRepairs float32

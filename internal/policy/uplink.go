@@ -8,17 +8,19 @@ const (
 	// assumedUplink is that of a peer without a measurement. maxUplink bounds a measurement, which the peer reports itself.
 	assumedUplink, maxUplink = 15 * megabit, 1000 * megabit
 	uplinkUnit               = 10_000
-	// A holder with halfCopyUplink halves its set's cost while it is online. A read needs 4 Mbit/s to meet its deadline.
-	halfCopyUplink = 3 * megabit
+	// minReadUplink is the 4 Mbit/s that a read needs to meet its deadline, with a margin for errors of measurement.
+	minReadUplink = 4.5 * megabit
+	// A holder with halfCopyUplink halves its set's cost while it is online.
+	halfCopyUplink = 3.3 * megabit
 	// A peer with maxShareUplink has the fair load of the largest quota.
-	maxShareUplink = 300 * megabit
+	maxShareUplink = 400 * megabit
 )
 
 const (
 	// minCopyDiscount is the copy discount of a steady holder with ample uplink.
 	minCopyDiscount = 0.008
 	// interruptionDiscount is added times the holder's departures per hour, divided by its uplink in Mbit/s.
-	interruptionDiscount = 12
+	interruptionDiscount = 10
 	maxCopyDiscount      = 0.95
 
 	// A peer's price rises by up to coveragePrice until its coverage reaches targetCoverage. That exceeds 1 because
@@ -29,7 +31,7 @@ const (
 	// A transfer takes baseSlowdown times as long as the source's uplink allows, plus loadSlowdown for each multiple of
 	// the mean load that the source stores, up to maxRelativeLoad.
 	baseSlowdown    = 1.5
-	loadSlowdown    = 1.5
+	loadSlowdown    = 1.8
 	maxRelativeLoad = 10
 )
 

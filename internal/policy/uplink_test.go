@@ -67,9 +67,9 @@ func TestFalseMeasurementAttractsBoundedLoad(t *testing.T) {
 	}
 }
 
-func TestSlowHoldersWaitLessForRepair(t *testing.T) {
-	for uplink, expectedCount := range map[int64]int{100 * megabit: 0, megabit / 2: 1} {
-		// Peers 0 and 1 depart every 17 hours. Peers 2 to 7 are offline from 22:00 to 08:00.
+func TestRepairDoesNotWaitWhileReadsAreLate(t *testing.T) {
+	for uplink, expectedCount := range map[int64]int{100 * megabit: 0, 3 * megabit: 1} {
+		// Peers 0 and 1 depart every 50 hours. Peers 2 to 7 are offline from 22:00 to 08:00.
 		population := newOnlinePopulation(defaultSettings, 12)
 		for index := range 2 {
 			spec := newSpec(index, "")
@@ -77,7 +77,7 @@ func TestSlowHoldersWaitLessForRepair(t *testing.T) {
 			population.UpdatePeer(PeerIndex(index), spec)
 		}
 		replaySchedule(population, 20*day+23*time.Hour, 10*time.Minute, func(index int, now time.Duration) bool {
-			return index < 2 && int(now/time.Hour)%17 != 1+4*index || index >= 8 || index >= 2 && isInDailyPeriod(now, 8, 14)
+			return index < 2 && int(now/time.Hour)%50 != 25+15*index || index >= 8 || index >= 2 && isInDailyPeriod(now, 8, 14)
 		})
 		volumes := []Volume{{Bytes: 256 << 20, Holders: listRange(0, 8), BelowFloorSince: population.now}}
 		if transfers := NewPlanner(population, 1, 1).PlanRepairs(volumes); len(transfers) != expectedCount {
