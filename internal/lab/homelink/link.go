@@ -28,6 +28,8 @@ type Link struct {
 	LossRate float64
 	// HasIdealDownlink removes the downlink's rate limit and loss, and lets new connections receive 64 KB packets.
 	HasIdealDownlink bool
+	// HasLargeMTU lets new connections send 32 KB packets, which cost less CPU time between hosts.
+	HasLargeMTU bool
 }
 
 // NewLink returns a link whose downlink is 8 times its uplink.

@@ -13,9 +13,13 @@ const (
 	// HostAddress is the host's address as seen from every home. It is in the range reserved for benchmarks (RFC 2544).
 	HostAddress = "198.18.0.1"
 
-	prefixBits   = 16
-	maxHomeCount = 1<<(32-prefixBits) - 3
+	isolatedVariable = "HOLDFAST_LAB_ISOLATED"
+	prefixBits       = 16
+	maxHomeCount     = 1<<(32-prefixBits) - 3
 )
+
+// IsIsolated reports whether this is the second process of Isolate.
+func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
 
 // Network is a set of homes. A network namespace can have one at a time. Its methods are safe for concurrent use.
 type Network struct {
@@ -32,6 +36,7 @@ type Home struct {
 	address                           net.IP
 	deviceIndex                       int
 	uplink, downlink                  forwarder
+	forwardedPorts                    []int
 }
 
 // NewNetwork adds HostAddress to this host. It needs root or an earlier call of Isolate. The seed determines the losses.
@@ -90,6 +95,9 @@ func (h *Home) closeFiles() {
 // GetAddress returns the home's IP address, which the host can reach.
 func (h *Home) GetAddress() string { return h.address.String() }
 
+// ForwardPorts makes TCP ports of the host lead to the same ports of the home, from a later call of EnableNAT on.
+func (h *Home) ForwardPorts(ports ...int) { h.forwardedPorts = ports }
+
 // SetLink applies link to the packets that are sent from now on.
 func (h *Home) SetLink(link Link) error {
 	if err := link.validate(); err != nil {
@@ -97,10 +105,10 @@ func (h *Home) SetLink(link Link) error {
 	}
 	h.uplink.setConditions(link.UplinkBytesPerSecond, link)
 	if link.HasIdealDownlink {
-		link = Link{RoundTrip: link.RoundTrip, HasIdealDownlink: true}
+		link.DownlinkBytesPerSecond, link.LossRate = 0, 0
 	}
 	h.downlink.setConditions(link.DownlinkBytesPerSecond, link)
-	return h.setDefaultRoute(link.HasIdealDownlink)
+	return h.configureDevice(link)
 }
 
 // TakeStatistics describes the link since the last call, or since its creation.

@@ -1,6 +1,7 @@
 package homelink
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -17,7 +18,6 @@ import (
 )
 
 const (
-	isolatedVariable    = "HOLDFAST_LAB_ISOLATED"
 	tunPath             = "/dev/net/tun"
 	threadNamespacePath = "/proc/thread-self/ns/net"
 	forwardingPath      = "/proc/sys/net/ipv4/ip_forward"
@@ -31,7 +31,7 @@ const (
 // its status. In that second process it returns nil. Call it before any other work, such as at the start of TestMain.
 // After an error the program continues where it was.
 func Isolate() error {
-	if os.Getenv(isolatedVariable) != "" {
+	if IsIsolated() {
 		_, err := startLoopback()
 		return err
 	}
@@ -127,14 +127,18 @@ func (h *Home) createDevices(name string) (err error) {
 	})
 }
 
-// setDefaultRoute selects CUBIC, which a route may name even if the host does not allow it as a namespace's default.
-func (h *Home) setDefaultRoute(acceptsLargePackets bool) error {
+// configureDevice selects CUBIC, which a route may name even if the host does not allow it as a namespace's default.
+func (h *Home) configureDevice(link Link) error {
 	const headerBytes = 40
 	route := &netlink.Route{LinkIndex: h.deviceIndex, Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Congctl: "cubic"}
-	if acceptsLargePackets {
+	if link.HasIdealDownlink {
 		route.AdvMSS = idealMTU - headerBytes
 	}
-	return h.Run(func() error { return netlink.RouteReplace(route) })
+	device, deviceMTU := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: h.deviceIndex}}, mtu
+	if link.HasLargeMTU {
+		deviceMTU = idealMTU / 2
+	}
+	return h.Run(func() error { return errors.Join(netlink.LinkSetMTU(device, deviceMTU), netlink.RouteReplace(route)) })
 }
 
 // createDevice creates a TUN device with an optional address. Closing the file removes it.
@@ -199,5 +203,32 @@ func (n *Network) EnableNAT() error {
 		// What remains after a failure affects no traffic but the homes'.
 		_, _ = connection.Flush(), os.WriteFile(forwardingPath, forwarding, 0)
 	}
+	for _, home := range n.homes {
+		for _, port := range home.forwardedPorts {
+			if err := forwardPort(table, port, home.address); err != nil {
+				return fmt.Errorf("forward port %d: %w", port, err)
+			}
+		}
+	}
 	return os.WriteFile(forwardingPath, []byte("1"), 0)
+}
+
+// forwardPort applies to connections to any address of this host, also from the host itself and from its homes.
+func forwardPort(table *nftables.Table, port int, address net.IP) error {
+	const destinationPortOffset = 2
+	connection := &nftables.Conn{}
+	for name, hook := range map[string]*nftables.ChainHook{"prerouting": nftables.ChainHookPrerouting, "output": nftables.ChainHookOutput} {
+		chain := connection.AddChain(&nftables.Chain{Name: name, Table: table, Type: nftables.ChainTypeNAT, Hooknum: hook, Priority: nftables.ChainPriorityNATDest})
+		connection.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+			&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{unix.IPPROTO_TCP}},
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: destinationPortOffset, Len: 2},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: binary.BigEndian.AppendUint16(nil, uint16(port))},
+			&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL)},
+			&expr.Immediate{Register: 1, Data: address},
+			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1},
+		}})
+	}
+	return connection.Flush()
 }

@@ -19,4 +19,4 @@ func prepareHost() error { return errNeedsLinux }
 
 func (h *Home) createDevices(string) error { return errNeedsLinux }
 
-func (h *Home) setDefaultRoute(bool) error { return errNeedsLinux }
+func (h *Home) configureDevice(Link) error { return errNeedsLinux }

@@ -15,17 +15,6 @@ import (
 // generatorGCPercent is high because the generator's own collections would add to the latencies that it measures.
 const generatorGCPercent = 400
 
-func newBenchmarkCommand() *cobra.Command {
-	return configureMainJob(&cobra.Command{
-		Use:   "benchmark",
-		Short: "Run the main job: checked reads and uploads through replayed churn",
-		Long: `Starts a local cluster, preloads files, and sends load while the trace is replayed. It samples acknowledgements and
-peers' disks, and finally reads every acknowledged file through restarted gateways.
-
-Exits with status 1 after any violation.`,
-	}, mainjob.NewBenchmarkOptions())
-}
-
 // configureRuntime tunes the Go runtime of the generator and of the servers, which inherit its environment. If each of them
 // assumed that it had every core, their idle threads would spin on the cores that the others need; see
 // journal/main-job.md. GOMAXPROCS overrides the limit.
@@ -41,9 +30,16 @@ func configureRuntime() error {
 	return os.Setenv("GOMAXPROCS", strconv.Itoa(count))
 }
 
-// configureMainJob gives command the benchmark's flags and action, with options as the defaults.
-func configureMainJob(command *cobra.Command, options mainjob.Options) *cobra.Command {
-	flags := command.Flags()
+func newBenchmarkCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "benchmark",
+		Short: "Run the main job: checked reads and uploads through replayed churn",
+		Long: `Starts a local cluster, preloads files, and sends load while the trace is replayed. It samples acknowledgements and
+peers' disks, and finally reads every acknowledged file through restarted gateways.
+
+Exits with status 1 after any violation.`,
+	}
+	options, flags := mainjob.NewBenchmarkOptions(), command.Flags()
 	flags.StringVar(&options.TraceDirectory, "trace", "", "directory of the trace (default: a trace generated from --seed)")
 	flags.StringVar(&options.Replay.Directory, "directory", "", "new directory that keeps the cluster's data and logs (default: a temporary one)")
 	flags.IntVar(&options.DiskScanCount, "disk-scans", options.DiskScanCount, "checks of the copy limit on peers' disks during churn; one more follows the audit")

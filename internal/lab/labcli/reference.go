@@ -11,7 +11,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -29,6 +28,7 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	}
 	options, defaults, flags := reference.NewDefaultOptions(), reference.NewDefaultPhase(), command.Flags()
 	flags.SortFlags = false
+	flags.StringVar(&options.System, "system", options.System, "system under test: holdfast, or seaweedfs (needs weed, nginx and redis-server on PATH)")
 	flags.IntVar(&options.MemberCount, "members", options.MemberCount, "number of peers, online or not, which sets the request rates")
 	flags.IntVar(&options.FileCount, "files", options.FileCount, "number of preloaded files")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
@@ -65,15 +65,15 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	return command
 }
 
-func runReference(command *cobra.Command, options reference.Options, reportPath string) (err error) {
-	if options.Executable == "" {
-		if options.Executable, err = localcluster.FindExecutable(); err != nil {
+func runReference(command *cobra.Command, options reference.Options, reportPath string) error {
+	debug.SetGCPercent(generatorGCPercent)
+	if options.IsSingleHost() && !options.UsesLoopback {
+		if err := homelink.Isolate(); err != nil {
 			return err
 		}
 	}
-	debug.SetGCPercent(generatorGCPercent)
 	if options.IsSingleHost() {
-		if err := cmp.Or(homelink.Isolate(), configureRuntime()); err != nil {
+		if err := configureRuntime(); err != nil {
 			return err
 		}
 	}

@@ -55,8 +55,11 @@ func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 		"reference --hosts=a,b":                                    "hosts has 2 entries",
 		"reference --phase=night":                                  `kind is "night"`,
 		"reference --phase=scan,online=2":                          "online is 2",
-		"demo --peers=0":                                           "peers is 0",
-		"demo --mean-file-size=abc":                                `size is "abc"`,
+		"demo --members=0":                                         "members is 0",
+		"reference --system=other":                                 `system is "other"`,
+		"reference --system=seaweedfs --client=owner":              "supports neither",
+		"benchmark --peers=0":                                      "peers is 0",
+		"benchmark --mean-file-size=abc":                           `size is "abc"`,
 	} {
 		if code, _, stderr := runCommand(t, strings.Fields(arguments)...); code != cliutil.ExitUsage || !strings.Contains(stderr, expected) {
 			t.Errorf("%s: exit code %d and errors %q; expected a usage error with %q", arguments, code, stderr, expected)

@@ -33,15 +33,6 @@ func NewBenchmarkOptions() Options {
 	return options
 }
 
-// NewDemoOptions returns the defaults of the demo command: one generated day that two cores can run.
-func NewDemoOptions() Options {
-	options := NewBenchmarkOptions()
-	options.Replay.PeerCount, options.Replay.TimeScale, options.Replay.GatewayCacheBytes = 100, 960, 2<<20
-	options.Load.FileCount, options.Load.ReadRate, options.Load.UploadRate = 1500, 300, 5
-	options.DiskScanCount = 1
-	return options
-}
-
 // Validate returns an error that names the first parameter that is out of range.
 func (o *Options) Validate() error {
 	if o.DiskScanCount < 0 {

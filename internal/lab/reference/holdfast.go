@@ -38,7 +38,12 @@ type holdfastSystem struct {
 	servers *remote.Servers
 }
 
-func newHoldfastSystem(ctx context.Context, h *host) (system, error) {
+func newHoldfastSystem(ctx context.Context, h *host) (_ system, err error) {
+	if h.options.Executable == "" {
+		if h.options.Executable, err = localcluster.FindExecutable(); err != nil {
+			return nil, err
+		}
+	}
 	generatedKey := crypt.NewKey()
 	key, err := hostgroup.Scatter(ctx, h.group, func(int) crypt.Key { return generatedKey })
 	if err != nil {

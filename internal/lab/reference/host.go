@@ -49,10 +49,15 @@ type host struct {
 }
 
 // Run executes this host's part of a run, and returns the report on the first host. Violations are in the report and are
-// not an error. A single host must have called homelink.Isolate, and several hosts need root.
+// not an error. A single host must have called homelink.Isolate unless it uses loopback, and several hosts need root.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
+	}
+	if options.UsesLoopback {
+		if err := options.selectPortOffset(); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -142,13 +147,17 @@ func (h *host) startSystem(ctx context.Context) (err error) {
 	if h.population, err = generatePopulation(h.options); err != nil {
 		return err
 	}
-	if h.system, err = newHoldfastSystem(ctx, h); err != nil {
+	newSystem := newHoldfastSystem
+	if h.options.isRival() {
+		newSystem = newSeaweedSystem
+	}
+	if h.system, err = newSystem(ctx, h); err != nil {
 		return err
 	}
 	if err := h.createHomes(); err != nil {
 		return err
 	}
-	if h.gateways = h.addNodes(roleGateway, h.options.GatewayCount); len(h.gateways) > 0 {
+	if h.gateways = h.addNodes(roleGateway, h.options.GatewayCount); len(h.gateways) > 0 && !h.options.UsesLoopback {
 		if h.firewall, err = openFirewall(); err != nil {
 			return fmt.Errorf("add nftables rules: %w", err)
 		}
@@ -164,21 +173,29 @@ func (h *host) startSystem(ctx context.Context) (err error) {
 
 func (h *host) createHomes() (err error) {
 	peers := h.addNodes(rolePeer, h.options.MemberCount)
-	if len(peers) == 0 {
+	for _, n := range peers {
+		// The peer lowers GOMAXPROCS itself, but only after the runtime has allocated state for every core.
+		n.command, n.environment = append(h.system.buildPeerCommand(n.index, n.dataDirectory), h.options.PeerFlags...), []string{"GOMAXPROCS=1"}
+		h.peers[h.population.members[n.index].Spec.Name] = n
+		if h.options.UsesLoopback {
+			n.command = append(n.command, buildLinkFlags(h.population.members[n.index].link)...)
+		}
+	}
+	if len(peers) == 0 || h.options.UsesLoopback {
 		return nil
 	}
 	if h.network, err = homelink.NewNetwork(h.options.Seed<<16 + uint64(h.options.HostIndex)); err != nil {
 		return err
 	}
 	for _, n := range peers {
-		// The peer lowers GOMAXPROCS itself, but only after the runtime has allocated state for every core.
-		n.command, n.environment = append(h.system.buildPeerCommand(n.index, n.dataDirectory), h.options.PeerFlags...), []string{"GOMAXPROCS=1"}
-		h.peers[h.population.members[n.index].Spec.Name] = n
 		if n.home, err = h.network.AddHome(n.link); err != nil {
 			return err
 		}
+		if h.options.isRival() {
+			n.home.ForwardPorts(getVolumePort(n.index), getVolumePort(n.index)+1)
+		}
 	}
-	if h.options.IsSingleHost() {
+	if h.options.IsSingleHost() && !h.options.isRival() {
 		return nil
 	}
 	return h.network.EnableNAT()
@@ -193,6 +210,14 @@ func (h *host) sumFileSizes() (total int64) {
 
 // resetNodes starts new gateways with empty disks, sets the links, and waits until exactly the given members are online.
 func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool, adjustLink func(homelink.Link) homelink.Link) error {
+	for _, n := range h.nodes {
+		// After many departures the rival's master counts no free slots, and would refuse every upload.
+		if n.role == roleCoordinator && h.options.isRival() {
+			if err := errors.Join(n.killProcess(), n.startProcess()); err != nil {
+				return err
+			}
+		}
+	}
 	for _, n := range h.gateways {
 		if err := errors.Join(n.killProcess(), os.RemoveAll(n.dataDirectory)); err != nil {
 			return err
@@ -220,7 +245,7 @@ func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool
 		if online[n.index] {
 			setState = n.startProcess
 		}
-		group.Go(func() error { return errors.Join(n.home.SetLink(n.link), setState()) })
+		group.Go(func() error { return errors.Join(n.setLink(n.link), setState()) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -22,10 +22,7 @@ func skipWithoutKernelSupport(t *testing.T) {
 	if errIsolation != nil {
 		t.Skip(errIsolation)
 	}
-	if _, err := homelink.NewNetwork(0); err != nil {
-		t.Skip(err)
-	}
-	if _, err := openFirewall(); err != nil {
+	if err := CheckEmulation(); err != nil {
 		t.Skip(err)
 	}
 }

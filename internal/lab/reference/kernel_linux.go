@@ -3,6 +3,7 @@ package reference
 import (
 	"encoding/binary"
 	"fmt"
+	"os/exec"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -110,4 +111,24 @@ func readProcessorSeconds() (busy, total float64, err error) {
 	cpu := stat.CPUTotal
 	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 	return busy, busy + cpu.Idle + cpu.Iowait, err
+}
+
+// addPIDNamespace makes the kernel end the descendants of command when it ends.
+func addPIDNamespace(command *exec.Cmd) { command.SysProcAttr.Cloneflags |= unix.CLONE_NEWPID }
+
+func setGroupPaused(groupID int, isPaused bool) error {
+	if isPaused {
+		return unix.Kill(-groupID, unix.SIGSTOP)
+	}
+	return unix.Kill(-groupID, unix.SIGCONT)
+}
+
+func listGroupPIDs(groupID int) (pids []int) {
+	processes, _ := procfs.AllProcs() // Without /proc there is nothing to measure.
+	for _, process := range processes {
+		if id, err := unix.Getpgid(process.PID); err == nil && id == groupID {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids
 }

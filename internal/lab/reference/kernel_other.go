@@ -2,7 +2,10 @@
 
 package reference
 
-import "errors"
+import (
+	"errors"
+	"os/exec"
+)
 
 type firewall struct{}
 
@@ -13,3 +16,7 @@ func (*firewall) removeLimits() error                   { return errors.ErrUnsup
 func (*firewall) close() error                          { return errors.ErrUnsupported }
 
 func readProcessorSeconds() (busy, total float64, err error) { return 0, 0, errors.ErrUnsupported }
+
+func addPIDNamespace(*exec.Cmd)      {}
+func setGroupPaused(int, bool) error { return errors.ErrUnsupported }
+func listGroupPIDs(int) []int        { return nil }

@@ -122,10 +122,16 @@ func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload
 
 func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
 	busyBefore, totalBefore, errBefore := readProcessorSeconds()
+	if errors.Is(errBefore, errors.ErrUnsupported) {
+		return nil
+	}
 	m.Usage = usage.Measure(ctx, sampleInterval, func() (processes []usage.Process) {
 		for _, n := range h.nodes {
-			if process := n.getProcess(); process != nil && n.role != rolePeer {
-				processes = append(processes, usage.Process{Role: string(n.role), PID: process.GetPID()})
+			if n.role == rolePeer {
+				continue
+			}
+			for _, pid := range n.listPIDs() {
+				processes = append(processes, usage.Process{Role: string(n.role), PID: pid})
 			}
 		}
 		return processes
@@ -136,6 +142,9 @@ func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
 }
 
 func (h *host) measureHomes(ctx context.Context, m *measurement) error {
+	if h.network == nil {
+		return nil
+	}
 	processes := map[*node]*childprocess.Process{}
 	for _, n := range h.peers {
 		processes[n] = n.getProcess()

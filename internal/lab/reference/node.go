@@ -21,7 +21,9 @@ type node struct {
 	command, environment   []string
 	onCrash                func(error)
 	process                atomic.Pointer[childprocess.Process]
-	// home and link are set for a peer.
+	// hasChildren is set if the process starts others. They are killed, paused and measured with it.
+	hasChildren bool
+	// home and link are set for a peer. On loopback it has no home.
 	home *homelink.Home
 	link homelink.Link
 }
@@ -30,12 +32,19 @@ func (h *host) addNodes(r role, totalCount int) (nodes []*node) {
 	for _, index := range h.options.listLocalIndexes(r, totalCount) {
 		name := fmt.Sprintf("%s-%d", r, index)
 		nodes = append(nodes, &node{
-			role: r, index: index, dataDirectory: filepath.Join(h.directory, name), onCrash: h.fail,
+			role: r, index: index, dataDirectory: filepath.Join(h.directory, name), onCrash: h.fail, hasChildren: h.options.isRival(),
 			logPath: filepath.Join(cmp.Or(h.options.LogDirectory, h.directory), name+".log"),
 		})
 	}
 	h.nodes = append(h.nodes, nodes...)
 	return nodes
+}
+
+func (n *node) setLink(link homelink.Link) error {
+	if n.home == nil {
+		return nil
+	}
+	return n.home.SetLink(link)
 }
 
 // getProcess returns nil unless the node is running or paused.
@@ -55,7 +64,13 @@ func (n *node) startProcess() error {
 	if command.Env = append(os.Environ(), n.environment...); n.home != nil {
 		run = n.home.Run
 	}
-	process, err := childprocess.StartWithin(run, command, n.logPath, func(state *os.ProcessState) {
+	startWithin := func(start func() error) error {
+		if n.hasChildren {
+			addPIDNamespace(command)
+		}
+		return run(start)
+	}
+	process, err := childprocess.StartWithin(startWithin, command, n.logPath, func(state *os.ProcessState) {
 		n.onCrash(fmt.Errorf("%s %d ended with %v; its log ends with:\n%s", n.role, n.index, state, childprocess.ReadLogTail(n.logPath)))
 	})
 	n.process.Store(process)
@@ -71,8 +86,29 @@ func (n *node) signalProcess(signal func(*childprocess.Process) error) error {
 }
 
 func (n *node) killProcess() error   { return n.signalProcess((*childprocess.Process).Kill) }
-func (n *node) pauseProcess() error  { return n.signalProcess((*childprocess.Process).Pause) }
-func (n *node) resumeProcess() error { return n.signalProcess((*childprocess.Process).Resume) }
+func (n *node) pauseProcess() error  { return n.setPaused(true) }
+func (n *node) resumeProcess() error { return n.setPaused(false) }
+
+func (n *node) setPaused(isPaused bool) error {
+	return n.signalProcess(func(process *childprocess.Process) error {
+		if n.hasChildren {
+			return setGroupPaused(process.GetPID(), isPaused)
+		} else if isPaused {
+			return process.Pause()
+		}
+		return process.Resume()
+	})
+}
+
+func (n *node) listPIDs() []int {
+	process := n.getProcess()
+	if process == nil {
+		return nil
+	} else if n.hasChildren {
+		return listGroupPIDs(process.GetPID())
+	}
+	return []int{process.GetPID()}
+}
 
 func killProcesses(nodes []*node) (err error) {
 	for _, n := range nodes {
@@ -87,12 +123,12 @@ type peerSet map[string]*node
 func (p peerSet) StartNode(name string) error { return p[name].startProcess() }
 
 func (p peerSet) KillNode(name string) error {
-	return errors.Join(p[name].home.SetLink(p[name].link), p[name].killProcess())
+	return errors.Join(p[name].setLink(p[name].link), p[name].killProcess())
 }
 
 // PauseNode also cuts the link, because a sleeping computer's kernel acknowledges nothing.
 func (p peerSet) PauseNode(name string) error {
-	return errors.Join(p[name].home.SetLink(homelink.Link{LossRate: 1}), p[name].pauseProcess())
+	return errors.Join(p[name].setLink(homelink.Link{LossRate: 1}), p[name].pauseProcess())
 }
 
 func (p peerSet) WipeNode(name string) error {

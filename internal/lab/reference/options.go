@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,14 +25,18 @@ const (
 	coordinatorPort, linkPort, httpPort, s3Port = 9000, 10000, 11000, 12000
 	maxServerCount                              = 1000
 	hostGroupPort                               = coordinatorPort - 1
+
+	systemHoldfast, systemSeaweedFS = "holdfast", "seaweedfs"
 )
 
 // Options describes a run. The fields that JSON omits may differ between hosts.
 type Options struct {
-	MemberCount      int `json:"members"`
-	FileCount        int `json:"files"`
-	GatewayCount     int `json:"gateways"`
-	CoordinatorCount int `json:"coordinators"`
+	// System is the system under test: holdfast or seaweedfs.
+	System           string `json:"system"`
+	MemberCount      int    `json:"members"`
+	FileCount        int    `json:"files"`
+	GatewayCount     int    `json:"gateways"`
+	CoordinatorCount int    `json:"coordinators"`
 	// Uplinks is trace.UplinksTiered or trace.UplinksSlow.
 	Uplinks  string         `json:"uplinks"`
 	Seed     uint64         `json:"seed"`
@@ -45,6 +50,9 @@ type Options struct {
 	// hosts of the peers. Without it, this host does everything.
 	Hosts         []string `json:"hosts,omitempty"`
 	LoadHostCount int      `json:"load_hosts"`
+	// UsesLoopback replaces the emulated links by limits inside the peers, which need no privileges. It is for the demo.
+	UsesLoopback bool `json:"loopback,omitempty"`
+	portOffset   int
 
 	HostIndex  int    `json:"-"`
 	Executable string `json:"-"`
@@ -61,13 +69,19 @@ func NewDefaultOptions() Options {
 	settings.MaxVolumeBytes = 16 << 20
 	return Options{
 		MemberCount: 300, FileCount: 10_000, GatewayCount: 8, CoordinatorCount: 1, LoadHostCount: 1, Uplinks: trace.UplinksTiered, Seed: 1, Settings: settings,
-		PreloadDelay: 15 * time.Second,
+		System: systemHoldfast, PreloadDelay: 15 * time.Second,
 	}
 }
 
 // Validate returns an error that names the first parameter that is out of range.
 func (o *Options) Validate() error {
 	switch {
+	case o.System != systemHoldfast && o.System != systemSeaweedFS:
+		return fmt.Errorf("system is %q; expected %q or %q", o.System, systemHoldfast, systemSeaweedFS)
+	case o.isRival() && (o.CoordinatorCount != 1 || o.MemberCount > maxVolumeServerCount):
+		return fmt.Errorf("coordinators is %d and members is %d; system %s needs 1 and at most %d", o.CoordinatorCount, o.MemberCount, o.System, maxVolumeServerCount)
+	case o.isRival() && slices.ContainsFunc(o.Phases, func(p Phase) bool { return p.Client != clientPlain || p.GatewayExecutable != "" }):
+		return fmt.Errorf("a phase sets client or gateway-executable; system %s supports neither", o.System)
 	case o.MemberCount < 1:
 		return fmt.Errorf("members is %d; expected at least 1", o.MemberCount)
 	case o.FileCount < 1:
@@ -93,6 +107,8 @@ func (o *Options) Validate() error {
 // IsSingleHost reports whether this host has every role.
 func (o *Options) IsSingleHost() bool { return len(o.Hosts) == 0 }
 
+func (o *Options) isRival() bool { return o.System == systemSeaweedFS }
+
 func (o *Options) countHosts() int { return max(len(o.Hosts), 1) }
 
 func (o *Options) getFirstPeerHost() int {
@@ -103,8 +119,10 @@ func (o *Options) getAddress(hostIndex, port int) string {
 	host := homelink.HostAddress
 	if !o.IsSingleHost() {
 		host = o.Hosts[hostIndex]
+	} else if o.UsesLoopback {
+		host = loopbackHost
 	}
-	return net.JoinHostPort(host, strconv.Itoa(port))
+	return net.JoinHostPort(host, strconv.Itoa(port+o.portOffset))
 }
 
 func (o *Options) getCoordinatorAddress(index int) string {

@@ -171,7 +171,7 @@ func (o *Options) buildPlan(phaseIndex int) *workload.Plan {
 	p, members := &o.Phases[phaseIndex], float64(o.MemberCount)
 	plan := &workload.Plan{
 		Seed: o.Seed, ReadRate: p.ReadFactor * readsPerMember * members, UploadRate: p.UploadFactor * uploadsPerMember * members,
-		LinkShare: p.LinkShare, PlayerShare: p.PlayerShare, UsesLibrary: p.Client == clientOwner,
+		LinkShare: p.LinkShare, PlayerShare: p.PlayerShare, UsesLibrary: p.Client == clientOwner, ResumesBodies: o.isRival(),
 		Warmup: p.Warmup, Duration: p.Duration, Drain: p.Drain, PeriodCount: p.countPeriods(),
 		Surge: p.Surge, EventStart: p.Duration / 3, EventEnd: p.Duration * 2 / 3,
 		FaultyAddresses: map[string]bool{}, FirstUploadIndex: o.FileCount + phaseIndex*maxUploadCount,

@@ -17,19 +17,25 @@ import (
 )
 
 // preloadFiles uploads the files over ideal downlinks without delay. Uplinks keep their rates and loss, so that no peer
-// measures a rate that it does not have.
+// measures a rate that it does not have. The rival measures nothing and replicates over uplinks, so they have no limits.
 func (h *host) preloadFiles(ctx context.Context) error {
+	h.options.Logger.Info("starting gateways and peers", "members", h.options.MemberCount)
 	err := h.resetNodes(ctx, new(NewDefaultPhase()), h.population.findOnline(preloadTime), func(link homelink.Link) homelink.Link {
+		if h.options.isRival() {
+			link = homelink.Link{HasLargeMTU: true}
+		}
 		link.HasIdealDownlink = true
 		return link
 	})
 	if err != nil {
 		return err
 	}
-	syncutil.Sleep(ctx, h.options.PreloadDelay)
+	if !h.options.isRival() {
+		syncutil.Sleep(ctx, h.options.PreloadDelay)
+	}
 	for _, n := range h.peers {
 		n.link.RoundTrip = 0
-		if err := n.home.SetLink(n.link); err != nil {
+		if err := n.setLink(n.link); err != nil {
 			return err
 		}
 	}
@@ -50,7 +56,7 @@ func (h *host) completeCopies(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		if err := n.home.SetLink(homelink.Link{HasIdealDownlink: true}); err != nil {
+		if err := n.setLink(homelink.Link{HasIdealDownlink: true}); err != nil {
 			return err
 		}
 	}

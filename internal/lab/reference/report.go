@@ -121,16 +121,29 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	table.AddRow("Reference workload", "%d members with %s uplinks, %d gateways; %d files, %.1f GB, preloaded in %.0f s",
 		r.Options.MemberCount, r.Options.Uplinks, r.Options.GatewayCount, r.Options.FileCount, float64(r.StoredBytes)/1e9, r.PreloadSeconds)
-	for _, phase := range r.Phases {
-		phase.addRows(&table)
+	if r.Options.isRival() {
+		table.AddRow("System", "SeaweedFS with %d replicas behind nginx", seaweedReplicaCount)
+	}
+	if r.Options.UsesLoopback {
+		table.AddRow("Links", "not emulated: each peer limits its own uplink and adds %v to %v; no loss, modem queue or downlink limit", minRoundTrip, maxRoundTrip)
+	} else {
+		table.AddRow("Links", "emulated below TCP: rate limits, round trips of %v to %v, loss and a modem queue", minRoundTrip, maxRoundTrip)
+	}
+	table.AddRow("Miss", "a read that fails, or takes over 1 s plus 2 s per MB; wrong bytes are also a violation")
+	for index, phase := range r.Phases {
+		phase.addRows(&table, r.Options.Phases[index].Kind, !r.Options.UsesLoopback)
 	}
 	return table.WriteRows(writer)
 }
 
-func (p *PhaseReport) addRows(table *summary.Table) {
+func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLinks bool) {
+	periodLabel := "  Period "
+	if kind == kindEvening {
+		periodLabel = "  Hour "
+	}
 	table.AddRow("Phase", "%s", p.Name)
 	for index, period := range p.Periods {
-		table.AddRow(fmt.Sprint("  Period ", index+1), "%d of %d reads missed (%.3f%%); %.0f of %.0f MB/s in time; photos %v; %d of %d uploads refused",
+		table.AddRow(fmt.Sprint(periodLabel, index+1), "%d of %d reads missed (%.3f%%); %.0f of %.0f MB/s in time; photos %v; %d of %d uploads refused",
 			period.MissCount, period.ReadCount, 100*period.MissRate, period.GoodBytesPerSecond/1e6, period.OfferedBytesPerSecond/1e6,
 			period.Photo, period.RefusedCount, period.UploadCount)
 	}
@@ -144,13 +157,20 @@ func (p *PhaseReport) addRows(table *summary.Table) {
 	}
 	table.AddRow("  Players", "first byte %v; seek %v; %.2f%% stalled", p.Latencies[workload.LatencyPlayerFirstByte], p.Latencies[workload.LatencyPlayerSeek], 100*p.StalledShare)
 	table.AddRow("  Video downloads", "first byte %v", p.Latencies[workload.LatencyVideoFirstByte])
-	table.AddRow("  Per byte read", "%.2f cache hits, %.2f from peers, %.2f between gateways", p.ByteHitRate, p.PeerBytesPerByte, p.InterGatewayBytesPerByte)
-	table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
 	h, s := p.Households, p.Storage
-	table.AddRow("  Households", "delay p95 %d ms; over 30 ms in %d of %d homes, at worst %d ms; uplinks %.0f%% used", h.DelayP95, h.DelayedCount, h.Count, h.WorstHomeDelay, 100*h.MeanUtilization)
+	if hasEmulatedLinks {
+		table.AddRow("  Per byte read", "%.2f cache hits, %.2f from peers, %.2f between gateways", p.ByteHitRate, p.PeerBytesPerByte, p.InterGatewayBytesPerByte)
+		table.AddRow("  Households", "delay p95 %d ms; over 30 ms in %d of %d homes, at worst %d ms; uplinks %.0f%% used", h.DelayP95, h.DelayedCount, h.Count, h.WorstHomeDelay, 100*h.MeanUtilization)
+	} else {
+		table.AddRow("  Per byte read", "%.2f cache hits", p.ByteHitRate)
+	}
 	table.AddRow("  Storage", "%.2f copies per file; at worst %d peers online and %.3f%% of files unreachable; %.0f MB of repair, %.0f MB written",
 		s.CopiesPerFile, s.MinOnlineCount, 100*s.WorstUnreachableShare, float64(s.RepairBytes)/1e6, float64(s.WrittenBytes)/1e6)
-	table.AddRow("  Test bed", "schedule lag %v; busiest hosts' CPU share: %s", p.Latencies[workload.LatencyScheduleLag], formatMap("%s %.2f", p.BusyShares))
+	// Usage is measured only on Linux.
+	if len(p.Usage) > 0 {
+		table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
+		table.AddRow("  Test bed", "schedule lag %v; busiest hosts' CPU share: %s", p.Latencies[workload.LatencyScheduleLag], formatMap("%s %.2f", p.BusyShares))
+	}
 }
 
 func formatMap[Key ~string, Value any](entryFormat string, values map[Key]Value) string {

@@ -29,6 +29,8 @@ type Plan struct {
 	LinkShare, PlayerShare float64
 	// UsesLibrary sends downloads by hash and by name through the store's own client library.
 	UsesLibrary bool
+	// ResumesBodies is for a store that does not promise whole responses: a truncated body is resumed, and no violation.
+	ResumesBodies bool
 	// Requests are measured for Duration. They are also sent for Warmup before it, and for up to Drain after it while
 	// measured ones are running.
 	Warmup, Duration, Drain time.Duration

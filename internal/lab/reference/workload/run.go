@@ -158,8 +158,17 @@ func (r *phaseRun) downloadFile(ctx context.Context, request Request) outcome {
 	return result
 }
 
-// fetchRemainder requests what body lacks from any gateway, and copies one response to destination, which writes to body.
+// fetchRemainder is fetchResponse, repeated after each truncated body if the plan allows that.
 func (r *phaseRun) fetchRemainder(ctx context.Context, read Request, body *receiver, destination io.Writer) error {
+	for {
+		if err := r.fetchResponse(ctx, read, body, destination); !r.plan.ResumesBodies || !errors.Is(err, errTruncatedBody) {
+			return err
+		}
+	}
+}
+
+// fetchResponse requests what body lacks from any gateway, and copies one response to destination, which writes to body.
+func (r *phaseRun) fetchResponse(ctx context.Context, read Request, body *receiver, destination io.Writer) error {
 	return r.callAnyGateway(ctx, read.seed, func(gatewayIndex int) error {
 		request, err := r.store.NewReadRequest(ctx, gatewayIndex, read)
 		if err != nil {
