@@ -88,3 +88,26 @@ func BenchmarkGenerate(b *testing.B) {
 		Generate(GenerateOptions{PeerCount: 30_000, Days: 60, Seed: 1})
 	}
 }
+
+func TestHabitChangeReplacesTheStablePeers(t *testing.T) {
+	isStable := func(peer Peer, start, end time.Duration) bool {
+		var online time.Duration
+		for _, session := range peer.Sessions {
+			online += max(min(session.End, end)-max(session.Start, start), 0)
+		}
+		return online > (end-start)/100*95
+	}
+	for share, expected := range map[float64][2]float64{0: {0.7, 1}, 1: {0, 0.2}} {
+		var beforeCount, bothCount float64
+		for _, peer := range Generate(GenerateOptions{PeerCount: 2000, Days: 35, Seed: 1, HabitChangeShare: share, HabitChangeDay: 14}).Peers {
+			if isStable(peer, 0, 14*day) {
+				if beforeCount++; isStable(peer, 21*day, 35*day) {
+					bothCount++
+				}
+			}
+		}
+		if actual := bothCount / beforeCount; !(actual >= expected[0] && actual <= expected[1]) {
+			t.Errorf("habit change share %v: %v of the stable peers stay stable; expected a share in %v", share, actual, expected)
+		}
+	}
+}
