@@ -31,9 +31,20 @@ func TestCausesAddUpToAllRepair(t *testing.T) {
 	if math.Abs(sum/report.RepairPercentPerDay-1) > 0.01 || min(causes.Replacement, causes.LongAbsence, causes.Routine) <= 0 {
 		t.Errorf("the causes are %+v; expected positive ones that add up to %v", causes, report.RepairPercentPerDay)
 	}
-	// The generator destroys a copy once in 200 days, so three copies need 1.5% per day.
-	if bound := report.RepairLowerBound; bound < 1 || bound > 2 {
-		t.Errorf("the lower bound is %v%% per day; expected about 1.5%%", bound)
+}
+
+func TestOnlyPermanentDeparturesAndWipesDestroyCopies(t *testing.T) {
+	source := buildSteadyTrace(4)
+	source.Duration = 30 * day
+	source.Peers[0].Sessions = []trace.Session{{End: source.Duration}}
+	source.Peers[1].Sessions = []trace.Session{{End: 2 * day}}
+	source.Peers[2].Sessions = []trace.Session{{End: 2 * day}, {Start: 3 * day, End: source.Duration, Wiped: true}}
+	source.Peers[3].Sessions = []trace.Session{{End: 2 * day}, {Start: 20 * day, End: source.Duration}}
+	report := runSimulation(t, source, func(options *Options) {
+		options.PreloadedVolumeCount, options.EndDay, options.Settings.Floor = 1, 10, 1
+	})
+	if actual := report.RepairBreakdown.Destroyed; math.Abs(actual-20) > 0.01 {
+		t.Errorf("%v%% are destroyed per day; expected two copies in ten days", actual)
 	}
 }
 
