@@ -41,7 +41,7 @@ func TestOnlyPermanentDeparturesAndWipesDestroyCopies(t *testing.T) {
 	source.Peers[2].Sessions = []trace.Session{{End: 2 * day}, {Start: 3 * day, End: source.Duration, Wiped: true}}
 	source.Peers[3].Sessions = []trace.Session{{End: 2 * day}, {Start: 20 * day, End: source.Duration}}
 	report := runSimulation(t, source, func(options *Options) {
-		options.PreloadedVolumeCount, options.EndDay, options.Settings.Floor = 1, 10, 1
+		options.WarmupDays, options.PreloadedVolumeCount, options.EndDay, options.Settings.Floor = 0, 1, 10, 1
 	})
 	if actual := report.RepairBreakdown.Destroyed; math.Abs(actual-20) > 0.01 {
 		t.Errorf("%v%% are destroyed per day; expected two copies in ten days", actual)
