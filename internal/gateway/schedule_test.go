@@ -80,7 +80,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
 		forwarding := c.startForwardingGateway(t, owner)
 		seed := uint64(0)
-		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 30_001} {
+		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 40_001} {
 			for _, g := range []*Gateway{owner, forwarding} {
 				seed++
 				expectRead(t, g, c.addFile(seed, size, 1), nil)
@@ -98,7 +98,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 }
 
 func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
-	for sizeScale, expected := range map[float64]int32{0: 1011, 1: 1011, 0.001: 11_001, 1e-30: 30_001} {
+	for sizeScale, expected := range map[float64]int32{0: 1011, 1: 1011, 0.002: 6001, 1e-30: 9001} {
 		t.Run(fmt.Sprint(sizeScale), func(t *testing.T) {
 			runSimulation(t, 1, Config{SizeScale: sizeScale}, func(t *testing.T, c *mockCluster, g *Gateway) {
 				expectRead(t, g, c.addFile(1, 5000, 1), nil)

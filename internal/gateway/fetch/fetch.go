@@ -91,7 +91,8 @@ type Fetcher struct {
 	ReportDamage func(file *File, peerID uint64, err error)
 	Metrics      Metrics
 
-	gate gate
+	// Downloads can overload the uplinks while every photo is still in time.
+	urgentGate, bulkGate gate
 	// hedgeDebt is the bytes of hedges that later fetches have not yet earned.
 	hedgeDebt atomic.Int64
 }
@@ -103,7 +104,8 @@ func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {
 		target.OnCapacity(t.sumCapacity())
 	}
-	return t.run(ctx)
+	err := t.run(ctx)
+	return err
 }
 
 // IsDamaged reports whether a read's error means that the peer's copy is missing or corrupt.

@@ -15,24 +15,31 @@ import (
 const (
 	// Each starved range adds one to the gate's pressure, and each other one subtracts timelyRelief. The pressure also
 	// falls by reliefPerSecond. The uplinks count as overloaded from minPressure on.
-	timelyRelief    = 0.02
+	timelyRelief    = 0.05
 	reliefPerSecond = 1
 	minPressure     = 6
 	maxPressure     = 14
 
-	// A range is starved after waiting so long in the queues of holders that are alive.
-	urgentQueueTimeout       = 400 * time.Millisecond
+	// A range is starved after half of its time in the queues of live holders. During an overload an urgent one waits
+	// at most urgentQueueTimeout. The other two values are the least waits.
+	urgentQueueTimeout       = time.Second
 	bulkQueueTimeout         = 5 * time.Second
 	continuationQueueTimeout = 15 * time.Second
 
 	// During an overload, a range's requests have these deadlines, plus a random part of lotteryTime, until its first
 	// chunk arrives. In arrival order, the holders would mostly start the ranges that are about to be refused.
-	urgentEntryDeadline = 5 * time.Second
-	bulkEntryDeadline   = link.DeferredDeadline + continuationQueueTimeout
-	lotteryTime         = link.DeferredDeadline - urgentEntryDeadline
+	urgentEntryDeadline = 3 * time.Second
+	bulkEntryDeadline   = maxBulkDeadline + bulkQueueTimeout
+	lotteryTime         = 2 * time.Second
+	// Short ranges enter first, because more of them fit. One of meanChunkCount chunks gets half of maxSizeDelay.
+	maxSizeDelay   = 14 * time.Second
+	meanChunkCount = 24
+	begunDeadline  = 2500 * time.Millisecond
 
-	// maxRequestDeadline lets a very large read advance on a saturated uplink, well within responseTimeout.
-	maxRequestDeadline = 30 * time.Second
+	// A download's request overtakes a photo's only after a long wait, which is still within responseTimeout.
+	maxUrgentDeadline = link.DeferredDeadline - time.Second
+	minBulkDeadline   = 20 * time.Second
+	maxBulkDeadline   = 40 * time.Second
 )
 
 // gate detects an overload of the holders' uplinks. Deadline order would then give every range a part of the uplinks,
@@ -55,6 +62,9 @@ func (g *gate) addPressure(now time.Time, delta float64) bool {
 }
 
 func (t *transfer) enterGate() {
+	if t.gate = &t.urgentGate; t.IsBulk {
+		t.gate = &t.bulkGate
+	}
 	if t.isOverloaded = t.gate.addPressure(t.startedAt, 0); !t.isOverloaded || t.gate.shares.AddDemand(t.ClientID, int64(t.missingCount)) {
 		return
 	}
@@ -64,32 +74,47 @@ func (t *transfer) enterGate() {
 	case t.IsBulk:
 		t.entryDeadline = bulkEntryDeadline + rand.N(lotteryTime)
 	case !t.IsContinuation:
-		t.entryDeadline = urgentEntryDeadline + rand.N(lotteryTime)
+		t.entryDeadline = urgentEntryDeadline + maxSizeDelay*time.Duration(t.missingCount)/time.Duration(t.missingCount+meanChunkCount) + rand.N(lotteryTime)
 	}
 }
 
 // getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.
 func (t *transfer) getTimeLeft(now time.Time) time.Duration {
-	if t.entryDeadline > 0 && !t.hasBegun {
+	switch timeLeft := t.Deadline.Sub(now); {
+	case t.entryDeadline > 0 && !t.hasBegun:
 		return t.entryDeadline
+	case t.IsBulk && t.isOverloaded:
+		return minBulkDeadline
+	case t.IsBulk:
+		return min(minBulkDeadline+max(timeLeft, 0), maxBulkDeadline)
+	case timeLeft < time.Millisecond:
+		return link.DeferredDeadline
+	case t.isOverloaded:
+		return min(timeLeft, begunDeadline)
+	default:
+		return min(timeLeft, maxUrgentDeadline)
 	}
-	timeLeft := min(t.Deadline.Sub(now), maxRequestDeadline)
-	if t.isOverloaded {
-		timeLeft = min(timeLeft, urgentEntryDeadline/2)
+}
+
+// cancelEntryRequests frees the chunks that still wait with the entry deadline although the range has begun.
+func (t *transfer) cancelEntryRequests() {
+	if t.hasBegun && t.entryDeadline > 0 {
+		t.cancelRequests(func(r *request) bool {
+			return r.holder.overdue > 0 && int64(r.message.DeadlineMs) == t.entryDeadline.Milliseconds()
+		})
 	}
-	if t.IsBulk || timeLeft < time.Millisecond {
-		return max(timeLeft, link.DeferredDeadline)
-	}
-	return timeLeft
 }
 
 // checkStarvation refuses a starved range during an overload, unless it has begun and can still be in time.
 func (t *transfer) checkStarvation(now time.Time) error {
-	timeout := urgentQueueTimeout
-	if t.IsContinuation {
-		timeout = continuationQueueTimeout
-	} else if t.IsBulk {
-		timeout = bulkQueueTimeout
+	timeout := t.Deadline.Sub(t.startedAt) / 2
+	switch {
+	case t.IsContinuation:
+		timeout = max(timeout, continuationQueueTimeout)
+	case t.IsBulk:
+		timeout = max(timeout, bulkQueueTimeout)
+	case t.isOverloaded:
+		timeout = min(timeout, urgentQueueTimeout)
 	}
 	if now.Sub(t.progressAt) < timeout || t.hasBegun && now.Before(t.Deadline) {
 		return nil

@@ -31,15 +31,6 @@ const (
 	// stablePenaltyShare, of the time until the deadline, is the most that a chunk pays to avoid a stable peer. Without
 	// the limit, urgent reads fill the queues of slow holders, and the files that have no others miss their deadlines.
 	stablePenaltyShare = 1.0 / 32
-
-	// Hedges may request one byte for each hedgeCost that arrive, and maxHedgeDebt in advance.
-	hedgeCost    = 8
-	maxHedgeDebt = 8 << 20
-	// maxCoverCount bounds the concurrent requests for one chunk.
-	maxCoverCount = 3
-	// A hedge must be expected to gain these times.
-	minUrgentGainSeconds   = 0.02
-	minDeferredGainSeconds = 0.5
 )
 
 // refreshHolders updates each holder's estimate, and predicts when its pending requests end.
@@ -118,6 +109,7 @@ func (t *transfer) computeCost(now time.Time, h *holder, length int64) float64 {
 
 // planRequests starts the requests that are due. It returns false if no holder can still deliver some chunk.
 func (t *transfer) planRequests(now time.Time) bool {
+	t.cancelEntryRequests()
 	t.countCovers()
 	openCount := 0
 	for index := t.Chunks.First; index < t.Chunks.End; index++ {
@@ -208,59 +200,4 @@ func (t *transfer) assignOpenChunks(now time.Time, openCount int) {
 			}
 		}
 	}
-}
-
-// hedgeLateChunks requests chunks again from the holders that are expected to deliver them sooner.
-func (t *transfer) hedgeLateChunks(now time.Time) {
-	minGainSeconds, isAtRisk := minDeferredGainSeconds, false
-	if t.getTimeLeft(now) < link.DeferredDeadline {
-		minGainSeconds, isAtRisk = minUrgentGainSeconds, 2*now.Sub(t.startedAt) > t.Deadline.Sub(now)
-	}
-	for holderIndex := range t.holders {
-		slow := &t.holders[holderIndex]
-		for _, r := range slices.Backward(slow.requests) {
-			for index := r.chunks.First; index < r.chunks.End && !slow.isStalled; index++ {
-				chunk, chunks := t.getChunk(index), crypt.ChunkRange{First: index, End: index + 1}
-				if chunk.isDone || chunk.coverCount >= maxCoverCount {
-					continue
-				}
-				length := chunks.GetSealedLength(t.File.Size)
-				h := t.selectHolder(now, length, func(h *holder) bool { return h.hasRequested(index) || slices.Contains(chunk.failedHolders, h) })
-				if h == nil || h.Tier > health.TierUncertain {
-					continue
-				}
-				// From a third of the time on, a late chunk gets a second request whatever the estimates say.
-				isNeeded := isAtRisk && slow.overdue > 0 && chunk.coverCount == 1 && len(h.requests) == 0
-				if (isNeeded || t.predictChunk(index)-t.computeCost(now, h, length) > minGainSeconds) && t.trySpendHedgeBytes(length) {
-					t.Metrics.LatencyHedges.Inc()
-					t.startRequest(now, h, chunks)
-				}
-			}
-		}
-	}
-}
-
-// predictChunk returns the seconds until the first pending request for a chunk is expected to end.
-func (t *transfer) predictChunk(chunkIndex int64) float64 {
-	seconds := responseTimeout.Seconds()
-	for index := range t.holders {
-		for _, r := range t.holders[index].requests {
-			if r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End {
-				seconds = min(seconds, r.remainingSeconds)
-			}
-		}
-	}
-	return seconds
-}
-
-func (f *Fetcher) earnHedgeBytes(fetchedBytes int64) {
-	if f.hedgeDebt.Load() > 0 {
-		f.hedgeDebt.Add(-max(fetchedBytes, crypt.ChunkSize) / hedgeCost)
-	}
-}
-
-// trySpendHedgeBytes charges at least a chunk, which bounds the number of hedges of small files too.
-func (f *Fetcher) trySpendHedgeBytes(length int64) bool {
-	debt := f.hedgeDebt.Load()
-	return debt < maxHedgeDebt && f.hedgeDebt.CompareAndSwap(debt, debt+max(length, crypt.ChunkSize))
 }

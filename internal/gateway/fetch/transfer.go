@@ -42,6 +42,7 @@ type transfer struct {
 	missingCount int
 	holders      []holder
 	results      chan *request
+	gate         *gate
 	// isOverloaded is the gate's state at startedAt.
 	isOverloaded, hasBegun, wasStarved bool
 	// entryDeadline, if not 0, is that of the requests before the first chunk.
@@ -53,7 +54,8 @@ type transfer struct {
 type chunkState struct {
 	isDone bool
 	// coverCount is the number of requests for the chunk at holders that are not stalled. planRequests sets it.
-	coverCount int
+	coverCount  int
+	requestedAt time.Time
 	// failedHolders sent a corrupt version of the chunk.
 	failedHolders []*holder
 }
@@ -166,7 +168,8 @@ func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRang
 	r.remainingSeconds, h.requests = h.freeSeconds, append(h.requests, r)
 	h.peer.BeginRead(&r.read, now, r.message.Length, timeLeft, &h.Estimate)
 	for index := chunks.First; index < chunks.End; index++ {
-		t.getChunk(index).coverCount++
+		chunk := t.getChunk(index)
+		chunk.coverCount, chunk.requestedAt = chunk.coverCount+1, now
 	}
 	t.StartGoroutine(func() {
 		t.sendRequest(ctx, r)
