@@ -17,7 +17,7 @@ func NewDemoOptions() Options {
 	options, phase := NewDefaultOptions(), NewDefaultPhase()
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 60, 100, 2, 10*time.Second
 	options.Settings.MaxVolumeBytes, options.Settings.ReplicaCount = 2<<20, wire.ChooseReplicaCount(options.CoordinatorCount)
-	phase.Name, phase.Kind, phase.Warmup, phase.Duration, phase.Drain = kindEvening, kindEvening, 10*time.Second, time.Minute, 10*time.Second
+	phase.Name, phase.Kind, phase.Warmup, phase.Duration, phase.Drain = kindEvening, kindEvening, 20*time.Second, time.Minute, 10*time.Second
 	// Reads of 100 files are less concentrated than those of 10,000, so a similar hit rate needs a larger share.
 	phase.CacheShare, phase.ReadFactor = 0.2, 0.5
 	options.Phases = []Phase{phase}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
@@ -27,15 +28,47 @@ func skipWithoutKernelSupport(t *testing.T) {
 	}
 }
 
+func buildExecutable(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "holdfast")
+	if output, err := exec.Command("go", "build", "-o", path, "../../../cmd/holdfast").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return path
+}
+
+// runShortPhase fails unless files are read correctly from peers.
+func runShortPhase(t *testing.T, options Options) *PhaseReport {
+	phase, err := ParsePhase("scan,online=1,cache=1,warmup=0s,duration=3s,drain=5s,reads=0.3", NewDefaultPhase())
+	testutil.RequireNoError(t, err)
+	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay, options.Phases = 30, 10, 2, 0, []Phase{phase}
+	options.Directory, options.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
+	report, err := Run(t.Context(), options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, report.Err())
+	p := report.Phases[0]
+	if p.ReadBytes == 0 || p.Counters[fetchedBytesCounter] == 0 || p.Roofline.ReachableCount < int(p.ReadCount) {
+		t.Errorf("phase is %+v; expected bytes from peers, and holders of every file", p)
+	}
+	return p
+}
+
+func TestDemoReadsWithoutEmulatedLinks(t *testing.T) {
+	if runtime.GOOS == "windows" || (errIsolation != nil && homelink.IsIsolated()) {
+		t.Skip("needs Unix and a loopback device")
+	}
+	options := NewDemoOptions()
+	options.UsesLoopback, options.Executable, options.Settings.Target = true, buildExecutable(t), 3
+	if p := runShortPhase(t, options); p.Households.Count != 0 {
+		t.Errorf("measured %d homes; expected none", p.Households.Count)
+	}
+}
+
 func TestRunMeasuresEveryPhaseOfASmallCluster(t *testing.T) {
 	skipWithoutKernelSupport(t)
 	options := NewDefaultOptions()
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 20, 10, 3, 0
 	options.Settings.ReplicaCount, options.Settings.Target = 1, 3
-	options.Directory, options.Executable, options.Logger = t.TempDir(), filepath.Join(t.TempDir(), "holdfast"), slog.New(slog.DiscardHandler)
-	if output, err := exec.Command("go", "build", "-o", options.Executable, "../../../cmd/holdfast").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	options.Directory, options.Executable, options.Logger = t.TempDir(), buildExecutable(t), slog.New(slog.DiscardHandler)
 	for _, text := range []string{"evening,hours=1,cache=0", "scan,fault=kill,client=owner,online=1"} {
 		phase, err := ParsePhase(text+",warmup=0s,duration=3s,drain=0s,reads=0.3", NewDefaultPhase())
 		testutil.RequireNoError(t, err)

@@ -165,9 +165,6 @@ func (h *host) measureHomes(ctx context.Context, m *measurement) error {
 
 // measureGateways omits the counters of a gateway that restarted or does not answer.
 func (h *host) measureGateways(ctx context.Context, m *measurement) error {
-	if h.firewall == nil {
-		return nil
-	}
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	defer group.Wait()
@@ -188,6 +185,9 @@ func (h *host) measureGateways(ctx context.Context, m *measurement) error {
 				}
 			}
 		})
+	}
+	if h.firewall == nil {
+		return nil
 	}
 	before, errBefore := h.firewall.readInterGatewayBytes()
 	<-ctx.Done()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -113,5 +114,24 @@ func TestEveryKindOfAnswerIsClassified(t *testing.T) {
 				t.Errorf("%s: counts are %+v and causes are %v; expected cause %q", name, counts, result.Causes, test.expectedCause)
 			}
 		})
+	}
+}
+
+func TestTruncatedBodiesAreResumedIfThePlanAllows(t *testing.T) {
+	const size, partSize = 1000, 250
+	data, _ := io.ReadAll(content.NewGenerator([16]byte{}).OpenRange(0, 0, size))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		offset, _ := strconv.Atoi(strings.Trim(request.Header.Get("Range"), "bytes=-"))
+		writer.Header().Set("Content-Length", strconv.Itoa(size-offset))
+		_, _ = writer.Write(data[offset : offset+partSize])
+	}))
+	defer server.Close()
+	plan := &Plan{ReadRate: 50, Duration: 200 * time.Millisecond, Drain: time.Minute, PeriodCount: 1, Surge: 1, ResumesBodies: true}
+	result, err := NewClient(fakeStore{url: server.URL}, 1, partition.Slice{}, 0).RunPlan(t.Context(), plan, []File{{Size: size}}, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counts := result.Seconds[0]; counts.ReadCount == 0 || counts.InTimeCount+result.Causes["photo late"] != counts.ReadCount {
+		t.Errorf("counts are %+v and causes are %v; expected only complete reads", counts, result.Causes)
 	}
 }
