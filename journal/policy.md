@@ -1,5 +1,7 @@
 # Placement and repair: a quarter of Carbonite's traffic
 
+Later work changed several of these choices; see [placement by uplink](uplink-placement.md).
+
 ## Problem
 
 The [first version](policy-first-version.md) had no simulator behind it. Once one existed, it measured 6.5% of repair per day and
