@@ -59,7 +59,7 @@ The year is one slow trace at a quarter of it, so only its large differences cou
 - **Coverage** comes from Hall's condition: a peer can fill its uplink only if its share of the volumes is at least its share of the online uplinks.
   The price acts only below a multiple of that, and is scaled by the share of the set's reads that the other holders leave. That one product does the work of
   an earlier prototype's price per uplink and its set cost for spreading fast peers.
-- **The weak-set price** only moves along the trade-off curve over 60 days, as [the previous entry](policy.md) found, and was dropped twice. It pays in the
+- **The weak-set price** only moves along the trade-off curve over 60 days, as [the previous entry](policy.md) found, and was dropped at first. It pays in the
   steady state: at equal repair (4.72 and 4.75), it gave 1.8 ppm unreachable and 27 late, and a lower price for all sets 2.6 and 69.
 - **Bands by online hours** rank a new always-on peer low for weeks. With faster turnover, the stable 5% then reached 15.4% of the bytes, against 14.3%.
 - **The fair share** matters in a young cluster, where disks are empty and a small quota would cap a fast peer. With 300 peers and one burst of uploads, late reads
@@ -91,7 +91,7 @@ Without reads, unreachable time halves, so that is the most that priority for a 
 
 - Halving the weight of a zone's outage looked free, since ordinary traces have none. `outages` then showed twice the unreachable files when the
   largest zone fails (2,619 against 1,278 ppm), because fast peers displace distant ones. The weight is now twice the old one, which gives 1,159 for 1 to 3% more repair.
-- The first version had 3 late reads in a million over 60 days. A variant tuned on 60 days had 1,246 after a year on slow uplinks: by then repair has placed most
+- The first version had 3 late reads in a million over 60 days. A variant tuned on 60 days had about 1,200 after a year on slow uplinks: by then repair has placed most
   copies, and it filled slow, steady peers. Sixty days do not show what a placement rule does.
 
 ## Choice

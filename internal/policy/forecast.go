@@ -183,7 +183,7 @@ func (p *Population) updateForecast(index PeerIndex) {
 // updateWeights recomputes a peer's placement weights from its forecast and its uplink.
 func (p *Population) updateWeights(index PeerIndex) {
 	peer, profile := &p.peers[index], &p.profiles[index]
-	discount := computeCopyDiscount(peer.uplink, float64(peer.forecast.rates[departure].mean))
+	discount := computeCopyDiscount(p.normalizeUplink(index), float64(peer.forecast.rates[departure].mean))
 	for slot, probability := range &peer.forecast.onlineProbabilities {
 		profile.weights[slot] = 1 - (1-discount)*probability
 	}

@@ -40,8 +40,8 @@ type Population struct {
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
 	memberCount     int
-	// meanOnlineUplink is the sum of uplink times availability over the members.
-	meanOnlineUplink float64
+	// memberUplink is the sum of the members' uplinks, and meanOnlineUplink that of uplink times availability.
+	memberUplink, meanOnlineUplink float64
 	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
 	bandShares   [bandCount]float32
 	bandRevision int
@@ -266,6 +266,7 @@ func (p *Population) adjustTotals(index PeerIndex, delta int32) {
 	if status.isMember {
 		p.memberLoadShare += float64(delta) * float64(profile.loadShare)
 		p.memberCount += int(delta)
+		p.memberUplink += float64(delta) * peer.uplink
 		p.meanOnlineUplink += float64(delta) * peer.uplink * float64(peer.forecast.availability)
 	}
 	if status.presence != Online {

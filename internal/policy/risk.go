@@ -109,7 +109,7 @@ func (p *Planner) forecastReachable(volume *Volume) (result reachableForecast) {
 	var windowHours float32
 	sharesZone, sharesNetwork := true, true
 	for _, holder := range volume.Holders {
-		if !population.Classify(holder).IsReachable() || population.peers[holder].uplink < minReadUplink {
+		if !population.Classify(holder).IsReachable() || population.normalizeUplink(holder) < minReadUplink {
 			continue
 		}
 		factors, rates := population.profiles[holder].factors, p.forecastRates(holder, departure, population.getAge(holder))

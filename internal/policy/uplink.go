@@ -44,6 +44,13 @@ func (s PeerSpec) estimateUplink() float64 {
 // GetUplink returns the uplink that the policy assumes for the peer.
 func (p *Population) GetUplink(index PeerIndex) float64 { return p.peers[index].uplink }
 
+// normalizeUplink returns the peer's uplink, scaled up if the members' mean is under assumedUplink. If all peers counted
+// as slow, uptime would no longer affect placement, and no repair would wait.
+func (p *Population) normalizeUplink(index PeerIndex) float64 {
+	uplink := p.peers[index].uplink
+	return uplink * max(assumedUplink*float64(p.memberCount+1)/(p.memberUplink+uplink), 1)
+}
+
 // computeCopyDiscount returns the factor by which an online holder multiplies its set's cost. A slow holder is worth
 // less for two reasons: alone it cannot meet a read's deadline, and it may depart before it has sent a repair.
 func computeCopyDiscount(uplink, departuresPerHour float64) float32 {

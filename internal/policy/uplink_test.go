@@ -67,21 +67,24 @@ func TestFalseMeasurementAttractsBoundedLoad(t *testing.T) {
 	}
 }
 
-func TestRepairDoesNotWaitWhileReadsAreLate(t *testing.T) {
-	for uplink, expectedCount := range map[int64]int{100 * megabit: 0, 3 * megabit: 1} {
+func TestRepairDoesNotWaitOnUnusuallySlowHolders(t *testing.T) {
+	for _, test := range []struct {
+		uplink                   int64
+		peerCount, expectedCount int
+	}{{100 * megabit, 2, 0}, {3 * megabit, 2, 1}, {3 * megabit, 12, 0}} {
 		// Peers 0 and 1 depart every 50 hours. Peers 2 to 7 are offline from 22:00 to 08:00.
 		population := newOnlinePopulation(defaultSettings, 12)
-		for index := range 2 {
-			spec := newSpec(index, "")
-			spec.MeasuredUplinkBytesPerSecond = uplink
+		for index := range test.peerCount {
+			spec := newSpec(index%2, "")
+			spec.MeasuredUplinkBytesPerSecond = test.uplink
 			population.UpdatePeer(PeerIndex(index), spec)
 		}
 		replaySchedule(population, 20*day+23*time.Hour, 10*time.Minute, func(index int, now time.Duration) bool {
 			return index < 2 && int(now/time.Hour)%50 != 25+15*index || index >= 8 || index >= 2 && isInDailyPeriod(now, 8, 14)
 		})
 		volumes := []Volume{{Bytes: 256 << 20, Holders: listRange(0, 8), BelowFloorSince: population.now}}
-		if transfers := NewPlanner(population, 1, 1).PlanRepairs(volumes); len(transfers) != expectedCount {
-			t.Errorf("uplinks of %d bytes per second: got %v; expected %d transfers", uplink, transfers, expectedCount)
+		if transfers := NewPlanner(population, 1, 1).PlanRepairs(volumes); len(transfers) != test.expectedCount {
+			t.Errorf("%d uplinks of %d bytes per second: got %v; expected %d transfers", test.peerCount, test.uplink, transfers, test.expectedCount)
 		}
 	}
 }
