@@ -18,3 +18,30 @@ The player test (three holders at 3.2 Mbit/s, 100 ms, two stops that may waste 4
 | The real cause: the probe delay was one percentile for all peers, started at 25 ms, and needed 50 samples to reach a 100 ms round trip. Every holder was "silent" between two chunks. It is now at least 1.5 of the peer's own latency. | Under 4 MiB |
 
 Hedges first ignored the price of stable peers. They then undid each choice of another holder at once, and pushed two uplinks from 83% busy into overload.
+
+## Tuning on the reference workload
+
+Seed 1, slow uplinks, 1.2 times the read rate, 40 s or 18,916 reads for each variant. Misses were too rare to compare, so the gateways logged the
+photo fetches that used over half and over 70% of their deadline. A and B are two sets of machines.
+
+| Variant | Set | Over half | Over 70% |
+| --- | --- | --- | --- |
+| Hedge for any gain of 20 ms, within an eighth of the bytes | A | 137 | 13 |
+| Separate rate estimates for urgent and deferred requests, the urgent one with a lifetime of 30 s | B | 95 | 13 |
+| **Priced hedges**: the required gain grows with the debt, and a reserve goes to chunks at risk | A | 34 | 1 |
+| Priced hedges and separate estimates | A | 36 | 1 |
+| The same with a lifetime of 1 s | B | 45 | 6 |
+
+The budget had always been exhausted, by hedges that gained 20 ms, so none was left for a chunk stuck on a lossy link. Separate estimates gained nothing beside
+priced hedges in two more pairs of runs (33 and 19 against 11 and 40), and were dropped. The budget went from an eighth to a sixteenth to save the volunteers' bytes;
+the only run that isolated that change had a false overload, so its cost is not known.
+
+Set A first showed 136 misses, of which the gateways had seen one. The rest arose between the gateways and three load hosts that took 160 MB/s each through a
+user-space tunnel. With six load hosts they vanished, and all later runs of every system use six.
+
+Photos of 4.5 to 8 MB had deadlines above 10 s, the floor for downloads, and waited up to 7 s behind them. Downloads now start at 20 s.
+
+## Gateway CPU
+
+With the Go client a gateway uses 8.2 s of CPU for each GB on the test machines, against 2.4 s for wholly uncached reads on loopback. A profile shows why: a home link delivers a few
+packets at a time, and reading links and waking goroutines take 55%. Setting `SO_RCVLOWAT` to the rest of the current TLS record gave 9.3 s in its one run, and was dropped.

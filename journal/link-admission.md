@@ -40,3 +40,26 @@ The collapse had two causes. All uploads advanced together, so all passed their 
 Now a gateway has 4 MiB in flight to a peer, in arrival order; a target that is accepting any writes is not stalled; and new uploads wait before their intent while most targets are backlogged.
 `TestOverloadedDownlinksKeepTheirGoodputWithoutExtraCopies` gets 29 of a possible 30 acknowledgements at 2x and at 5x, with no write to a spare holder.
 The three changes were not measured separately.
+
+## Corrections from the reference workload
+
+| Finding | Change |
+| --- | --- |
+| Twenty reads from idle holders with slow uplinks or sleeping disks were all refused. | Only holders that have shown a queue raise the pressure. |
+| An ordinary evening tripped the gate once: 5 refusals. Large photos rightly wait for over 0.4 s in deadline order. A read that had begun then kept its entry requests, starved, and held the gate shut. | Starvation takes half of the deadline. Overdue entry requests are cancelled and sent again. Downloads have a gate of their own. |
+| The scan with 40% of the members online delivered 64% of the roofline's reads, because the lottery ignored size. | Short ranges enter first: 72%. |
+
+A harsher simulation chose among the variants: three holders for each file, σ = 1 for sizes and uplinks. Cells are the share of reads in time, and the goodput in bytes. Each is one run, with noise of about 0.02.
+
+| Variant | At 1.25x | At 3x |
+| --- | --- | --- |
+| Lottery alone | 0.70–0.75, 0.89–0.92 | 0.26, 0.93 |
+| Short ranges first | 0.74, 0.86 | 0.61, 0.91 |
+| Also resend entry requests | 0.75, 0.89 | 0.59, 0.95 |
+| Also wait up to 1 s (chosen) | 0.78–0.80, 0.92 | 0.64, 0.95 |
+| The same, up to 2 s | 0.78, 0.92 | 0.63, 0.96 |
+| The same, and a read begins only with three chunks | 0.80, 0.91 | 0.65, 0.95 |
+| The same, and short entries overtake long reads that have begun (six settings) | 0.78–0.80, 0.91–0.92 | 0.63–0.65, 0.94–0.96 |
+
+The scan's target of 90% is missed. The roofline is a maximum flow that knows all requests, takes the smallest files, and ignores loss and slow start;
+a lossy link carries 2 to 7 Mbit/s on a connection whatever its rate. How the gap divides between those causes and the admission was not measured.
