@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CredentialLimits_Access int32
+
+const (
+	CredentialLimits_ACCESS_READ_ONLY CredentialLimits_Access = 0
+	// Adds files, buckets and names, but neither deletes nor replaces any.
+	CredentialLimits_ACCESS_APPEND_ONLY CredentialLimits_Access = 1
+	CredentialLimits_ACCESS_READ_WRITE  CredentialLimits_Access = 2
+)
+
+// Enum value maps for CredentialLimits_Access.
+var (
+	CredentialLimits_Access_name = map[int32]string{
+		0: "ACCESS_READ_ONLY",
+		1: "ACCESS_APPEND_ONLY",
+		2: "ACCESS_READ_WRITE",
+	}
+	CredentialLimits_Access_value = map[string]int32{
+		"ACCESS_READ_ONLY":   0,
+		"ACCESS_APPEND_ONLY": 1,
+		"ACCESS_READ_WRITE":  2,
+	}
+)
+
+func (x CredentialLimits_Access) Enum() *CredentialLimits_Access {
+	p := new(CredentialLimits_Access)
+	*p = x
+	return p
+}
+
+func (x CredentialLimits_Access) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CredentialLimits_Access) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_directory_proto_enumTypes[0].Descriptor()
+}
+
+func (CredentialLimits_Access) Type() protoreflect.EnumType {
+	return &file_wire_directory_proto_enumTypes[0]
+}
+
+func (x CredentialLimits_Access) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CredentialLimits_Access.Descriptor instead.
+func (CredentialLimits_Access) EnumDescriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type Settings struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount   uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -386,12 +436,16 @@ func (x *GroupMembers) GetLearners() []string {
 	return nil
 }
 
-// Credential authorizes clients. Its bearer token and S3 secret key are derived from the cluster key and access_key.
+// Credential authorizes clients. Its bearer token and S3 secret key are derived from the cluster key, access_key
+// and limits.
 type Credential struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccessKey     string                 `protobuf:"bytes,1,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccessKey string                 `protobuf:"bytes,1,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Always true with limits, so that no release counts a limited credential as the last read-write one.
+	ReadOnly bool `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Takes precedence over read_only. It needs catalog version 2.
+	Limits        *CredentialLimits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +501,66 @@ func (x *Credential) GetReadOnly() bool {
 	return false
 }
 
+func (x *Credential) GetLimits() *CredentialLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type CredentialLimits struct {
+	state  protoimpl.MessageState  `protogen:"open.v1"`
+	Access CredentialLimits_Access `protobuf:"varint,1,opt,name=access,proto3,enum=holdfast.wire.CredentialLimits_Access" json:"access,omitempty"`
+	// Empty stands for the whole cluster.
+	Buckets       []string `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CredentialLimits) Reset() {
+	*x = CredentialLimits{}
+	mi := &file_wire_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialLimits) ProtoMessage() {}
+
+func (x *CredentialLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialLimits.ProtoReflect.Descriptor instead.
+func (*CredentialLimits) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CredentialLimits) GetAccess() CredentialLimits_Access {
+	if x != nil {
+		return x.Access
+	}
+	return CredentialLimits_ACCESS_READ_ONLY
+}
+
+func (x *CredentialLimits) GetBuckets() []string {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
 // BootstrapRequest creates a coordinator's replicas. It is refused when the coordinator has data of another epoch.
 type BootstrapRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +573,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +585,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +598,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BootstrapRequest) GetDirectory() *Directory {
@@ -512,7 +626,7 @@ type WatchDirectoryRequest struct {
 
 func (x *WatchDirectoryRequest) Reset() {
 	*x = WatchDirectoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +638,7 @@ func (x *WatchDirectoryRequest) String() string {
 func (*WatchDirectoryRequest) ProtoMessage() {}
 
 func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +651,7 @@ func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchDirectoryRequest) GetEpoch() uint32 {
@@ -581,7 +695,7 @@ type UpdateDirectoryRequest struct {
 
 func (x *UpdateDirectoryRequest) Reset() {
 	*x = UpdateDirectoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +707,7 @@ func (x *UpdateDirectoryRequest) String() string {
 func (*UpdateDirectoryRequest) ProtoMessage() {}
 
 func (x *UpdateDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +720,7 @@ func (x *UpdateDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateDirectoryRequest) GetAddGateway() string {
@@ -717,7 +831,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +843,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +856,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -767,7 +881,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +893,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +906,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -840,7 +954,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +966,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +979,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -894,7 +1008,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1020,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1033,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -972,13 +1086,21 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x15closed_invitation_ids\x18\f \x03(\x06R\x13closedInvitationIds\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\tR\blearners\"\\\n" +
+	"\blearners\x18\x02 \x03(\tR\blearners\"\x95\x01\n" +
 	"\n" +
 	"Credential\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
-	"\tread_only\x18\x03 \x01(\bR\breadOnly\"c\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x127\n" +
+	"\x06limits\x18\x04 \x01(\v2\x1f.holdfast.wire.CredentialLimitsR\x06limits\"\xbb\x01\n" +
+	"\x10CredentialLimits\x12>\n" +
+	"\x06access\x18\x01 \x01(\x0e2&.holdfast.wire.CredentialLimits.AccessR\x06access\x12\x18\n" +
+	"\abuckets\x18\x02 \x03(\tR\abuckets\"M\n" +
+	"\x06Access\x12\x14\n" +
+	"\x10ACCESS_READ_ONLY\x10\x00\x12\x16\n" +
+	"\x12ACCESS_APPEND_ONLY\x10\x01\x12\x15\n" +
+	"\x11ACCESS_READ_WRITE\x10\x02\"c\n" +
 	"\x10BootstrapRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
@@ -1030,38 +1152,43 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_directory_proto_goTypes = []any{
-	(*Settings)(nil),               // 0: holdfast.wire.Settings
-	(*Clock)(nil),                  // 1: holdfast.wire.Clock
-	(*Directory)(nil),              // 2: holdfast.wire.Directory
-	(*GroupMembers)(nil),           // 3: holdfast.wire.GroupMembers
-	(*Credential)(nil),             // 4: holdfast.wire.Credential
-	(*BootstrapRequest)(nil),       // 5: holdfast.wire.BootstrapRequest
-	(*WatchDirectoryRequest)(nil),  // 6: holdfast.wire.WatchDirectoryRequest
-	(*UpdateDirectoryRequest)(nil), // 7: holdfast.wire.UpdateDirectoryRequest
-	(*ProgramVersion)(nil),         // 8: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 9: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 10: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 11: holdfast.wire.ImportHistoryRequest
-	(*PeerSpec)(nil),               // 12: holdfast.wire.PeerSpec
+	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
+	(*Settings)(nil),               // 1: holdfast.wire.Settings
+	(*Clock)(nil),                  // 2: holdfast.wire.Clock
+	(*Directory)(nil),              // 3: holdfast.wire.Directory
+	(*GroupMembers)(nil),           // 4: holdfast.wire.GroupMembers
+	(*Credential)(nil),             // 5: holdfast.wire.Credential
+	(*CredentialLimits)(nil),       // 6: holdfast.wire.CredentialLimits
+	(*BootstrapRequest)(nil),       // 7: holdfast.wire.BootstrapRequest
+	(*WatchDirectoryRequest)(nil),  // 8: holdfast.wire.WatchDirectoryRequest
+	(*UpdateDirectoryRequest)(nil), // 9: holdfast.wire.UpdateDirectoryRequest
+	(*ProgramVersion)(nil),         // 10: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 11: holdfast.wire.Observation
+	(*PeerRecord)(nil),             // 12: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 13: holdfast.wire.ImportHistoryRequest
+	(*PeerSpec)(nil),               // 14: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	0,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
-	1,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
-	3,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
-	4,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	2,  // 4: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	4,  // 5: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	1,  // 6: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	10, // 7: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 8: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	9,  // 9: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
+	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
+	4,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
+	5,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
+	6,  // 4: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 5: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 6: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	5,  // 7: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 8: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	12, // 9: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	14, // 10: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	11, // 11: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1075,13 +1202,14 @@ func file_wire_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_directory_proto_goTypes,
 		DependencyIndexes: file_wire_directory_proto_depIdxs,
+		EnumInfos:         file_wire_directory_proto_enumTypes,
 		MessageInfos:      file_wire_directory_proto_msgTypes,
 	}.Build()
 	File_wire_directory_proto = out.File

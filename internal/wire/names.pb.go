@@ -200,7 +200,7 @@ func (x ChangeName_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeName_Kind.Descriptor instead.
 func (ChangeName_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type NameResult_Status int32
@@ -264,7 +264,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -274,7 +274,9 @@ type BucketRecord struct {
 	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	CreatedMs int64                  `protobuf:"varint,3,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	// Random, so that a gateway recognizes the version that it wrote.
-	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Absent until it is first set, which needs catalog version 2. Only shard 0's value counts.
+	Settings      *BucketSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,67 @@ func (x *BucketRecord) GetNonce() uint64 {
 	return 0
 }
 
+func (x *BucketRecord) GetSettings() *BucketSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type BucketSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Allows anonymous reads by name.
+	PublicRead bool `protobuf:"varint,1,opt,name=public_read,json=publicRead,proto3" json:"public_read,omitempty"`
+	// The time for which HTTP caches may keep the response to an anonymous read.
+	MaxAgeS       uint32 `protobuf:"varint,2,opt,name=max_age_s,json=maxAgeS,proto3" json:"max_age_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketSettings) Reset() {
+	*x = BucketSettings{}
+	mi := &file_wire_names_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketSettings) ProtoMessage() {}
+
+func (x *BucketSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
+func (*BucketSettings) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BucketSettings) GetPublicRead() bool {
+	if x != nil {
+		return x.PublicRead
+	}
+	return false
+}
+
+func (x *BucketSettings) GetMaxAgeS() uint32 {
+	if x != nil {
+		return x.MaxAgeS
+	}
+	return 0
+}
+
 // ObjectRecord describes an object, or a part of a multipart upload.
 type ObjectRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +428,7 @@ type ObjectRecord struct {
 
 func (x *ObjectRecord) Reset() {
 	*x = ObjectRecord{}
-	mi := &file_wire_names_proto_msgTypes[1]
+	mi := &file_wire_names_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +440,7 @@ func (x *ObjectRecord) String() string {
 func (*ObjectRecord) ProtoMessage() {}
 
 func (x *ObjectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[1]
+	mi := &file_wire_names_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +453,7 @@ func (x *ObjectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectRecord.ProtoReflect.Descriptor instead.
 func (*ObjectRecord) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{1}
+	return file_wire_names_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ObjectRecord) GetSha256() []byte {
@@ -502,7 +565,7 @@ type ObjectHeader struct {
 
 func (x *ObjectHeader) Reset() {
 	*x = ObjectHeader{}
-	mi := &file_wire_names_proto_msgTypes[2]
+	mi := &file_wire_names_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +577,7 @@ func (x *ObjectHeader) String() string {
 func (*ObjectHeader) ProtoMessage() {}
 
 func (x *ObjectHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[2]
+	mi := &file_wire_names_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +590,7 @@ func (x *ObjectHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectHeader.ProtoReflect.Descriptor instead.
 func (*ObjectHeader) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{2}
+	return file_wire_names_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ObjectHeader) GetName() string {
@@ -556,7 +619,7 @@ type ObjectChecksum struct {
 
 func (x *ObjectChecksum) Reset() {
 	*x = ObjectChecksum{}
-	mi := &file_wire_names_proto_msgTypes[3]
+	mi := &file_wire_names_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +631,7 @@ func (x *ObjectChecksum) String() string {
 func (*ObjectChecksum) ProtoMessage() {}
 
 func (x *ObjectChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[3]
+	mi := &file_wire_names_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +644,7 @@ func (x *ObjectChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectChecksum.ProtoReflect.Descriptor instead.
 func (*ObjectChecksum) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{3}
+	return file_wire_names_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObjectChecksum) GetAlgorithm() string {
@@ -619,7 +682,7 @@ type MultipartRecord struct {
 
 func (x *MultipartRecord) Reset() {
 	*x = MultipartRecord{}
-	mi := &file_wire_names_proto_msgTypes[4]
+	mi := &file_wire_names_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +694,7 @@ func (x *MultipartRecord) String() string {
 func (*MultipartRecord) ProtoMessage() {}
 
 func (x *MultipartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[4]
+	mi := &file_wire_names_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +707,7 @@ func (x *MultipartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartRecord.ProtoReflect.Descriptor instead.
 func (*MultipartRecord) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{4}
+	return file_wire_names_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MultipartRecord) GetCreatedMs() int64 {
@@ -685,7 +748,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_wire_names_proto_msgTypes[5]
+	mi := &file_wire_names_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +760,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[5]
+	mi := &file_wire_names_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +773,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{5}
+	return file_wire_names_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileReference) GetFileId() []byte {
@@ -743,7 +806,7 @@ type NameCommand struct {
 
 func (x *NameCommand) Reset() {
 	*x = NameCommand{}
-	mi := &file_wire_names_proto_msgTypes[6]
+	mi := &file_wire_names_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +818,7 @@ func (x *NameCommand) String() string {
 func (*NameCommand) ProtoMessage() {}
 
 func (x *NameCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[6]
+	mi := &file_wire_names_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +831,7 @@ func (x *NameCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCommand.ProtoReflect.Descriptor instead.
 func (*NameCommand) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{6}
+	return file_wire_names_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NameCommand) GetCommand() isNameCommand_Command {
@@ -869,7 +932,7 @@ type SetBucket struct {
 
 func (x *SetBucket) Reset() {
 	*x = SetBucket{}
-	mi := &file_wire_names_proto_msgTypes[7]
+	mi := &file_wire_names_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +944,7 @@ func (x *SetBucket) String() string {
 func (*SetBucket) ProtoMessage() {}
 
 func (x *SetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[7]
+	mi := &file_wire_names_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +957,7 @@ func (x *SetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBucket.ProtoReflect.Descriptor instead.
 func (*SetBucket) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{7}
+	return file_wire_names_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetBucket) GetBucket() string {
@@ -932,7 +995,7 @@ type ChangeName struct {
 
 func (x *ChangeName) Reset() {
 	*x = ChangeName{}
-	mi := &file_wire_names_proto_msgTypes[8]
+	mi := &file_wire_names_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1007,7 @@ func (x *ChangeName) String() string {
 func (*ChangeName) ProtoMessage() {}
 
 func (x *ChangeName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[8]
+	mi := &file_wire_names_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1020,7 @@ func (x *ChangeName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeName.ProtoReflect.Descriptor instead.
 func (*ChangeName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{8}
+	return file_wire_names_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeName) GetKind() ChangeName_Kind {
@@ -1044,7 +1107,7 @@ type NameCondition struct {
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[9]
+	mi := &file_wire_names_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1119,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[9]
+	mi := &file_wire_names_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1132,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{9}
+	return file_wire_names_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -1105,7 +1168,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1180,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1193,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{10}
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -1161,7 +1224,7 @@ type SettleReferences struct {
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1236,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1249,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -1229,7 +1292,7 @@ type NameResult struct {
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1304,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1317,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -1309,7 +1372,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1384,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1397,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -1363,7 +1426,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1438,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1451,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -1419,7 +1482,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1494,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1507,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -1485,7 +1548,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1560,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1573,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -1559,7 +1622,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1634,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1647,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -1620,7 +1683,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1695,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1708,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameCursor) GetTermId() uint64 {
@@ -1678,7 +1741,7 @@ type WatchNamesRequest struct {
 
 func (x *WatchNamesRequest) Reset() {
 	*x = WatchNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1753,7 @@ func (x *WatchNamesRequest) String() string {
 func (*WatchNamesRequest) ProtoMessage() {}
 
 func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1766,7 @@ func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchNamesRequest) GetShard() uint32 {
@@ -1749,7 +1812,7 @@ type WatchNamesResponse struct {
 
 func (x *WatchNamesResponse) Reset() {
 	*x = WatchNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1824,7 @@ func (x *WatchNamesResponse) String() string {
 func (*WatchNamesResponse) ProtoMessage() {}
 
 func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1837,7 @@ func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchNamesResponse) GetCursor() *NameCursor {
@@ -1815,7 +1878,7 @@ type RevokedName struct {
 
 func (x *RevokedName) Reset() {
 	*x = RevokedName{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1890,7 @@ func (x *RevokedName) String() string {
 func (*RevokedName) ProtoMessage() {}
 
 func (x *RevokedName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1903,7 @@ func (x *RevokedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
 func (*RevokedName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokedName) GetBucket() string {
@@ -1861,18 +1924,23 @@ var File_wire_names_proto protoreflect.FileDescriptor
 
 const file_wire_names_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/names.proto\x12\rholdfast.wire\"\xef\x01\n" +
+	"\x10wire/names.proto\x12\rholdfast.wire\"\xaa\x02\n" +
 	"\fBucketRecord\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.holdfast.wire.BucketRecord.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x03 \x01(\x03R\tcreatedMs\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"W\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x129\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1d.holdfast.wire.BucketSettingsR\bsettings\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DELETING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xf1\x03\n" +
+	"\rSTATE_DELETED\x10\x03\"M\n" +
+	"\x0eBucketSettings\x12\x1f\n" +
+	"\vpublic_read\x18\x01 \x01(\bR\n" +
+	"publicRead\x12\x1a\n" +
+	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xf1\x03\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -2035,68 +2103,70 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),             // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
 	(ChangeName_Kind)(0),       // 2: holdfast.wire.ChangeName.Kind
 	(NameResult_Status)(0),     // 3: holdfast.wire.NameResult.Status
 	(*BucketRecord)(nil),       // 4: holdfast.wire.BucketRecord
-	(*ObjectRecord)(nil),       // 5: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),       // 6: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),     // 7: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),    // 8: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),      // 9: holdfast.wire.FileReference
-	(*NameCommand)(nil),        // 10: holdfast.wire.NameCommand
-	(*SetBucket)(nil),          // 11: holdfast.wire.SetBucket
-	(*ChangeName)(nil),         // 12: holdfast.wire.ChangeName
-	(*NameCondition)(nil),      // 13: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),    // 14: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),   // 15: holdfast.wire.SettleReferences
-	(*NameResult)(nil),         // 16: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),   // 17: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),    // 18: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),   // 19: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),   // 20: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),  // 21: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),         // 22: holdfast.wire.NameCursor
-	(*WatchNamesRequest)(nil),  // 23: holdfast.wire.WatchNamesRequest
-	(*WatchNamesResponse)(nil), // 24: holdfast.wire.WatchNamesResponse
-	(*RevokedName)(nil),        // 25: holdfast.wire.RevokedName
+	(*BucketSettings)(nil),     // 5: holdfast.wire.BucketSettings
+	(*ObjectRecord)(nil),       // 6: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),       // 7: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),     // 8: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),    // 9: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),      // 10: holdfast.wire.FileReference
+	(*NameCommand)(nil),        // 11: holdfast.wire.NameCommand
+	(*SetBucket)(nil),          // 12: holdfast.wire.SetBucket
+	(*ChangeName)(nil),         // 13: holdfast.wire.ChangeName
+	(*NameCondition)(nil),      // 14: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),    // 15: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),   // 16: holdfast.wire.SettleReferences
+	(*NameResult)(nil),         // 17: holdfast.wire.NameResult
+	(*ApplyNameRequest)(nil),   // 18: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),    // 19: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),   // 20: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),   // 21: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),  // 22: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),         // 23: holdfast.wire.NameCursor
+	(*WatchNamesRequest)(nil),  // 24: holdfast.wire.WatchNamesRequest
+	(*WatchNamesResponse)(nil), // 25: holdfast.wire.WatchNamesResponse
+	(*RevokedName)(nil),        // 26: holdfast.wire.RevokedName
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
-	6,  // 1: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	7,  // 2: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	6,  // 3: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	7,  // 4: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	11, // 5: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	12, // 6: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
-	9,  // 7: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	14, // 8: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	15, // 9: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
-	4,  // 10: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	2,  // 11: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	5,  // 12: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	8,  // 13: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	13, // 14: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	9,  // 15: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	9,  // 16: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	9,  // 17: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	9,  // 18: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 19: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 20: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	9,  // 21: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	10, // 22: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	22, // 23: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	22, // 24: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	22, // 25: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	25, // 26: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 1: holdfast.wire.BucketRecord.settings:type_name -> holdfast.wire.BucketSettings
+	7,  // 2: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	8,  // 3: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	7,  // 4: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	8,  // 5: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	12, // 6: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	13, // 7: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	10, // 8: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
+	15, // 9: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	16, // 10: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	4,  // 11: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	2,  // 12: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	6,  // 13: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	9,  // 14: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	14, // 15: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	10, // 16: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	10, // 17: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	10, // 18: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	10, // 19: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 20: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 21: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	10, // 22: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	11, // 23: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	23, // 24: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	23, // 25: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	23, // 26: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	26, // 27: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2104,7 +2174,7 @@ func file_wire_names_proto_init() {
 	if File_wire_names_proto != nil {
 		return
 	}
-	file_wire_names_proto_msgTypes[6].OneofWrappers = []any{
+	file_wire_names_proto_msgTypes[7].OneofWrappers = []any{
 		(*NameCommand_SetBucket)(nil),
 		(*NameCommand_ChangeName)(nil),
 		(*NameCommand_AddReference)(nil),
@@ -2117,7 +2187,7 @@ func file_wire_names_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
