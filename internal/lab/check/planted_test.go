@@ -94,7 +94,7 @@ var plantedBugs = []struct {
 		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"RangeStartsEarly", RuleExactRead, smallCluster, readCachedRange, []SourceEdit{
-		{"internal/gateway/cache.go", "sliceBytes(offset, length int64) []byte {", "sliceBytes(offset, length int64) []byte {\noffset &^= 1"},
+		{"internal/gateway/cache/cache.go", "SliceBytes(offset, length int64) []byte {", "SliceBytes(offset, length int64) []byte {\noffset &^= 1"},
 	}},
 	{"NotFoundWithoutCatalog", RuleNotFound, smallCluster, readWithoutCoordinators, []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
@@ -135,7 +135,7 @@ var plantedBugs = []struct {
 		{"internal/clusterclient/confirm.go", "newest != own && ", ""},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
-		{"internal/gateway/fetch.go", "holderIndex int) bool {\n\tattemptCount := 0", "holderIndex int) bool {\nif holderIndex > 0 {\nreturn false\n}\nattemptCount := 0"},
+		{"internal/gateway/fetch/transfer.go", "\treturn t\n", "t.holders = t.holders[:min(1, len(t.holders))]\nreturn t\n"},
 	}},
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
