@@ -164,6 +164,8 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 		return restorePower, nil
 	case faultBitRot:
 		return t.injectBitRot(name, planned.random)
+	case faultCacheDamage:
+		return t.startCacheDamage(name, planned.random.Uint64()), nil
 	case faultClockSkew:
 		return t.skewClock(name, planned.random)
 	}
@@ -222,6 +224,9 @@ func (t *testbed) injectBitRot(name string, random *rand.Rand) (heal, error) {
 	isPeer := t.isPeer(name)
 	var paths []string
 	_ = filepath.WalkDir(t.nodes[name].DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && entry.Name() == cacheDirectoryName {
+			return filepath.SkipDir // Its many files would take nearly all flips.
+		}
 		if err == nil && !entry.IsDir() && (!isPeer || strings.HasSuffix(path, ".pack")) {
 			paths = append(paths, path)
 		}

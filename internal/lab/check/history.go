@@ -54,10 +54,12 @@ const (
 	MethodHead
 	// MethodList is what a listing showed of one key.
 	MethodList
+	// MethodPlayer is an open range whose response may be a prefix.
+	MethodPlayer
 )
 
 func (m Method) String() string {
-	return [...]string{"put", "delete", "get", "range", "head", "list"}[m]
+	return [...]string{"put", "delete", "get", "range", "head", "list", "player"}[m]
 }
 
 // Values of Operation.Status without an HTTP answer.
@@ -75,6 +77,8 @@ type Operation struct {
 	Method     Method
 	IsCacheHit bool
 	IsAudit    bool
+	// BodyBytes is the length of a successful answer.
+	BodyBytes int
 	// Mismatch says how a successful answer differed from the uploaded content.
 	Mismatch string
 	// Message is the error of a failed request.

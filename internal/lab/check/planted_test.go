@@ -96,6 +96,12 @@ var plantedBugs = []struct {
 	{"RangeStartsEarly", RuleExactRead, smallCluster, readCachedRange, []SourceEdit{
 		{"internal/gateway/cache/cache.go", "SliceBytes(offset, length int64) []byte {", "SliceBytes(offset, length int64) []byte {\noffset &^= 1"},
 	}},
+	{"DiskCacheIsTrusted", RuleExactRead, smallCluster, readDamagedDiskCache, []SourceEdit{
+		{"internal/gateway/cache/disk.go", "plain, err = cipher.Open(", "_, _ = cipher.Open("},
+	}},
+	{"PlayerLengthIgnoresOwner", RuleExactRead, smallCluster, playPhotos, []SourceEdit{
+		{"internal/gateway/read/player.go", "c.Length = min(c.Length, forwarded.Offset+int64(len(buffer.Data))-c.Offset)", ""},
+	}},
 	{"NotFoundWithoutCatalog", RuleNotFound, smallCluster, readWithoutCoordinators, []SourceEdit{
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},

@@ -16,7 +16,7 @@ import (
 const (
 	requestTimeout  = 40 * time.Second
 	maxMessageBytes = 300
-	maxAnswerBytes  = 2 * largePartBytes
+	maxAnswerBytes  = max(2*largePartBytes, maxVideoBytes+1)
 )
 
 // file is content that the workload uses.
@@ -42,6 +42,10 @@ func (w *Workload) sendHTTPRequest(method, url, byteRange string, body []byte) (
 func (w *Workload) sendWithToken(token, method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
+	return w.sendWithContext(ctx, token, method, url, byteRange, body)
+}
+
+func (w *Workload) sendWithContext(ctx context.Context, token, method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
@@ -59,9 +63,16 @@ func (w *Workload) sendWithToken(token, method, url, byteRange string, body []by
 	return response, answer, err
 }
 
-// sendFileRequest performs and records one request, without retries, and returns its status.
-func (w *Workload) sendFileRequest(r request) int {
-	method, url, byteRange := http.MethodGet, w.options.Gateways[r.gatewayIndex]+"/v1/files/"+r.file.sha256, ""
+func (w *Workload) getFileURL(r request) string {
+	return w.options.Gateways[r.gatewayIndex] + "/v1/files/" + r.file.sha256
+}
+
+// sendFileRequest returns the status of performOperation.
+func (w *Workload) sendFileRequest(r request) int { return w.performOperation(r).Status }
+
+// performOperation sends and records one request, without retries.
+func (w *Workload) performOperation(r request) Operation {
+	method, url, byteRange := http.MethodGet, w.getFileURL(r), ""
 	var body []byte
 	switch r.method {
 	case MethodPut:
@@ -72,6 +83,8 @@ func (w *Workload) sendFileRequest(r request) int {
 		method = http.MethodHead
 	case MethodRange:
 		byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.offset+r.length-1)
+	case MethodPlayer:
+		url, byteRange = url+"?player=true", fmt.Sprintf("bytes=%d-", r.offset)
 	case MethodGet, MethodList:
 	}
 	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
@@ -87,7 +100,7 @@ func (w *Workload) sendFileRequest(r request) int {
 		}
 	case isSuccess(response.StatusCode):
 		operation.Status, operation.IsCacheHit = response.StatusCode, response.Header.Get("X-Cache") == "hit"
-		operation.Mismatch = describeMismatch(r, response, answer)
+		operation.Mismatch, operation.BodyBytes = describeMismatch(r, response, answer), len(answer)
 	default:
 		if operation.Status = response.StatusCode; operation.Status != http.StatusNotFound {
 			operation.Message = strings.TrimSpace(string(answer[:min(len(answer), maxMessageBytes)]))
@@ -97,7 +110,7 @@ func (w *Workload) sendFileRequest(r request) int {
 	if operation.Status != statusNotSent {
 		w.operationCount.Add(1)
 	}
-	return operation.Status
+	return operation
 }
 
 func isDialError(err error) bool {
@@ -124,6 +137,13 @@ func describeMismatch(r request, response *http.Response, answer []byte) string 
 			return fmt.Sprintf("acknowledgement is %.200q; expected hash %s and size %d", answer, r.file.sha256, len(expected))
 		}
 		return ""
+	case MethodPlayer:
+		remainder := len(expected) - r.offset
+		minLength, maxLength := min(minPlayerBytes, remainder, blockBytes-r.offset%blockBytes), min(maxPlayerBytes, remainder)
+		if r.length = len(answer); r.length < minLength || r.length > maxLength {
+			return fmt.Sprintf("a player got %d bytes at offset %d; expected %d to %d", r.length, r.offset, minLength, maxLength)
+		}
+		fallthrough
 	case MethodRange:
 		expectedStatus, expectedRange = http.StatusPartialContent, fmt.Sprintf("bytes %d-%d/%d", r.offset, r.offset+r.length-1, len(expected))
 		expected = expected[r.offset : r.offset+r.length]

@@ -36,6 +36,10 @@ type Options struct {
 	Duration            time.Duration
 	MinOperations       int64
 	ReadRate, WriteRate float64
+	// HasMedia and PrefersUncachedReads are those of WorkloadOptions. HasMedia also makes the caches too small for the files.
+	HasMedia, PrefersUncachedReads bool
+	// MinUplink, in bytes per second, limits a third of the peers. The others get twice or four times that. Zero is unlimited.
+	MinUplink int64
 	// Scenarios limits the faults to these kinds or kind:target pairs. Empty means all.
 	Scenarios []string
 	// UsesLoopDisks gives each node its own file system, for power loss and full and stalled disks. It needs root.
@@ -173,7 +177,7 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	}
 	workload := NewWorkload(t.recorder, WorkloadOptions{
 		Gateways: manifest.Gateways, Token: manifest.Token, S3: manifest.S3, Key: clusterFile.Key, Seed: seed,
-		ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate,
+		ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate, HasMedia: t.options.HasMedia, PrefersUncachedReads: t.options.PrefersUncachedReads,
 	})
 	t.workload = workload
 	var observers sync.WaitGroup

@@ -66,6 +66,7 @@ func listScenarios(options *Options) (scenarios []scenario) {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
 	}
 	add(faultClonedDisk, targetPeer)
+	add(faultCacheDamage, targetAllGateways, targetAllGateways, targetAllGateways)
 	if options.UsesLoopDisks {
 		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything)
 		add(faultFullDisk, targetPeers, targetGateway, targetCoordinator)

@@ -138,6 +138,33 @@ func readCachedRange(r *scriptedRun) {
 	r.sendRequests(MethodRange, 0, files...)
 }
 
+// readDamagedDiskCache restarts gateway 0 with a damaged cache, after half of the files were deleted without it.
+func readDamagedDiskCache(r *scriptedRun) {
+	files := r.storeFiles(2 * scriptedFileCount)
+	r.requireState("cached segments", func() bool {
+		return r.sendRequests(MethodGet, 0, files...) && len(r.listCacheFiles(r.gateways[0])) >= scriptedFileCount/2
+	})
+	r.runDuring(faultKill, r.gateways[:1], func() {
+		r.sendRequests(MethodDelete, uncachedGatewayIndex, files[:scriptedFileCount]...)
+		for index, path := range r.listCacheFiles(r.gateways[0]) {
+			if index%4 > 0 {
+				r.checkError(flipBit(path, r.random))
+			}
+		}
+	})
+	r.waitForRecovery()
+	r.sendRequests(MethodRange, 0, files...)
+}
+
+// playPhotos has enough files that gateway 1 owns some of those that gateway 0 is asked for.
+func playPhotos(r *scriptedRun) {
+	for range scriptedFileCount {
+		photo := r.workload.createFileOfSize(3 * segmentBytes)
+		r.requireState("an acknowledged upload", func() bool { return r.sendRequests(MethodPut, 0, photo) })
+		r.workload.playFile(photo, 1, maxPlayerRequests, func() int { return 0 })
+	}
+}
+
 func readWithoutCoordinators(r *scriptedRun) {
 	files := r.storeFiles(1)
 	r.runDuring(faultKill, r.coordinators, func() { r.sendRequests(MethodGet, uncachedGatewayIndex, files...) })

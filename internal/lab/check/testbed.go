@@ -99,6 +99,7 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	peers := localcluster.GeneratePeers(t.peerCount)
 	for index, peer := range peers {
 		peer.Spec.TimeZoneMinutes, peer.Spec.Network = proto.Int32(int32(index%3*300)), fmt.Sprint("isp-", index%2)
+		peer.Spec.UplinkBytesPerSecond = options.MinUplink << (index * 3 / len(peers))
 		t.labels[peer.Spec.Name] = Peer{TimeZone: fmt.Sprint(index % 3 * 5), Network: peer.Spec.Network}
 	}
 	spareCount := 0
@@ -155,6 +156,8 @@ func (t *testbed) prepareNode(node *localcluster.Node) error {
 	case localcluster.RoleGateway:
 		if t.gateways = append(t.gateways, node.Name); len(t.gateways)-1 == uncachedGatewayIndex {
 			node.Command = append(node.Command, "--cache-bytes=0")
+		} else if t.options.HasMedia {
+			node.Command = append(node.Command, "--cache-bytes=2MiB", "--disk-cache-bytes=16MiB")
 		}
 	default:
 		t.coordinators = append(t.coordinators, node.Name)

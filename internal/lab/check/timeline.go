@@ -22,6 +22,7 @@ const (
 	faultWriteErrors  = "write-errors"
 	faultStalledDisk  = "stalled-disk"
 	faultBitRot       = "bit-rot"
+	faultCacheDamage  = "cache-damage"
 	faultClockSkew    = "clock-skew"
 	faultMachineStall = "machine-stall"
 	faultRestore      = "restore"
@@ -50,7 +51,7 @@ var faultEffects = map[string]effect{
 	faultFullDisk: endsProcess, faultWriteErrors: endsProcess, faultStalledDisk: stopsService,
 	faultPowerLoss: endsProcess | dropsUnsynced,
 	faultEmptyDisk: endsProcess | altersDisk, faultOldDisk: endsProcess | altersDisk, faultRestore: endsProcess | altersDisk, faultClonedDisk: stopsService | altersDisk,
-	faultBitRot: altersDisk, faultClockSkew: 0,
+	faultBitRot: altersDisk, faultClockSkew: 0, faultCacheDamage: 0,
 }
 
 func listSortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

@@ -277,6 +277,11 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 	if o.IsCacheHit {
 		v.report.Paths["cache hits"]++
+	} else {
+		v.report.Paths["cache misses at "+o.Gateway]++
+	}
+	if o.BodyBytes > blockBytes {
+		v.report.Paths["responses above 8 MiB"]++
 	}
 	isFinal := f.hasLastingDelete(f.finalDeletes, o.Start, o.End)
 	isStale := isFinal || f.mustBeAbsent(o.Start, o.End)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -49,6 +50,10 @@ type WorkloadOptions struct {
 	Seed uint64
 	// ReadRate and WriteRate are upper bounds per second over all gateways.
 	ReadRate, WriteRate float64
+	// HasMedia adds full-size photos and videos.
+	HasMedia bool
+	// PrefersUncachedReads sends most reads to the second gateway, which in a local run has no cache.
+	PrefersUncachedReads bool
 }
 
 // Workload sends and records client requests.
@@ -69,6 +74,7 @@ type Workload struct {
 	valuesByEntityTag sync.Map
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
+	media    []*mediaFile
 
 	mutex        sync.Mutex
 	createdCount uint64
@@ -102,7 +108,10 @@ func NewWorkload(recorder *Recorder, options WorkloadOptions) *Workload {
 	return w
 }
 
-func (w *Workload) createFile() *file {
+func (w *Workload) createFile() *file { return w.createFileOfSize(0) }
+
+// createFileOfSize draws a small size if fixedSize is 0.
+func (w *Workload) createFileOfSize(fixedSize int) *file {
 	var seed [32]byte
 	w.mutex.Lock()
 	w.createdCount++
@@ -118,7 +127,7 @@ func (w *Workload) createFile() *file {
 	case draw < 12:
 		size = (1+random.IntN(2))*crypt.ChunkSize + random.IntN(3) - 1
 	}
-	content := make([]byte, size)
+	content := make([]byte, cmp.Or(fixedSize, size))
 	_, _ = source.Read(content) // It never fails.
 	digest := sha256.Sum256(content)
 	created := &file{key: getFileKey(w.options.Key.ComputeFileID(digest)), sha256: hex.EncodeToString(digest[:]), content: content}
@@ -171,8 +180,16 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(readersPerGateway, w.options.ReadRate*2/10, w.readStoredFile)
 	// The rest goes to every other gateway, which in a local run are those with a cache.
 	startWorkers(readersPerGateway, w.options.ReadRate*7/10, func(random *rand.Rand, gatewayIndex int) int {
+		if w.options.PrefersUncachedReads {
+			return w.readStoredFile(random, uncachedGatewayIndex%len(w.options.Gateways))
+		}
 		return w.readStoredFile(random, gatewayIndex&^1)
 	})
+	if w.options.HasMedia {
+		w.createMediaFiles()
+		startWorkers(readersPerGateway/4, mediaReadRate, w.readAnyMediaFile)
+		startWorkers(1, mediaWriteRate, w.writeMediaFile)
+	}
 	startWorkers(writersPerGateway, w.options.WriteRate, w.sendWrite)
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.sendNameRequest)
