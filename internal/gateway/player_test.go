@@ -52,6 +52,19 @@ func TestPlayerStartsQuicklyAndDoesNotStall(t *testing.T) {
 	}
 }
 
+func TestForwardedPlayerGetsTheMinimumLengthAtAnyOffset(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		g := c.startForwardingGateway(t, owner)
+		for seed, offset := range []int64{0, 128<<10 - 1, 128 << 10, 128<<10 + 1, 192<<10 - 1, 256<<10 - 1} {
+			content, err := g.ReadRange(t.Context(), c.addFile(uint64(seed), 1<<20, 1).sha256, offset, -1, true)
+			testutil.RequireNoError(t, err)
+			if content.Close(); content.Length < 128<<10 || content.Length > 384<<10 {
+				t.Errorf("Length is %d at offset %d; expected 128 to 384 KiB", content.Length, offset)
+			}
+		}
+	})
+}
+
 // expectReadAhead plays the first range of file, and requires that g then has the second.
 func expectReadAhead(t *testing.T, g *Gateway, file testFile) {
 	t.Helper()

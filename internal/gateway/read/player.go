@@ -29,9 +29,10 @@ func selectPlayerLength(request *Request) int64 {
 	return min(request.Length, maxPlayerBytes-request.Offset%cache.SegmentBytes, owner.BlockBytes-request.Offset%owner.BlockBytes)
 }
 
-// getFirstPlayerLength returns the shortest response.
+// getFirstPlayerLength returns the shortest response. Its end depends only on the chunk of request.Offset, because an
+// owner gets that offset rounded down.
 func getFirstPlayerLength(request *Request) int64 {
-	end := (request.Offset + minPlayerBytes + cache.SegmentBytes - 1) / cache.SegmentBytes * cache.SegmentBytes
+	end := (crypt.CoverBytes(request.Offset, 1).End*crypt.ChunkSize + minPlayerBytes + cache.SegmentBytes - 1) / cache.SegmentBytes * cache.SegmentBytes
 	return min(request.Length, end-request.Offset)
 }
 
