@@ -124,6 +124,9 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if token := a.client.options.Token; token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
+	if name, hasName := a.ctx.Value(nameKey{}).(string); hasName {
+		request.Header.Set(NameHeader, name)
+	}
 	if a.kind == operationRoutedRead && len(a.listUsableAlternatives()) > 0 {
 		request.Header.Set(owner.RoutedHeader, "1")
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
@@ -17,6 +18,31 @@ func makeBucketPath(bucket string) string { return bucketsPath + "/" + url.PathE
 type Bucket struct {
 	Name      string    `json:"name"`
 	CreatedAt time.Time `json:"created_at"`
+	BucketSettings
+}
+
+// BucketSettings decide how a bucket is published.
+type BucketSettings struct {
+	// PublicRead lets anyone read an object by its name. It allows no listing.
+	PublicRead bool `json:"public_read"`
+	// MaxAgeSeconds is how long HTTP caches may keep a public object that has no Cache-Control of its own.
+	MaxAgeSeconds int `json:"max_age_s"`
+}
+
+// The default of the HTTP API for BucketSettings.MaxAgeSeconds, and its limit.
+const (
+	DefaultMaxAge = time.Minute
+	MaxAgeLimit   = 365 * 24 * time.Hour
+)
+
+// SetBucketSettings replaces a bucket's settings, and returns them once every gateway applies them. It needs a
+// read-write credential without limits.
+func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings BucketSettings) (stored BucketSettings, err error) {
+	path := fmt.Sprintf("%s/settings?public_read=%t&max_age_s=%d", makeBucketPath(bucket), settings.PublicRead, settings.MaxAgeSeconds)
+	err = c.retry(ctx, func(attempt *attempt) error {
+		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodPut, path, &stored, nil))
+	})
+	return stored, err
 }
 
 // BucketList is the body of GET /v1/buckets.

@@ -18,7 +18,7 @@ var (
 	ErrNotFound = errors.New("file not found")
 	// ErrUnavailable means that no gateway could complete the operation now. A refused upload is one case.
 	ErrUnavailable = errors.New("service unavailable")
-	// ErrDenied means that the token is missing, wrong or read-only.
+	// ErrDenied means that the token is missing or wrong, or lacks the permission.
 	ErrDenied = errors.New("access denied")
 	// ErrReferenced means that names still refer to the file.
 	ErrReferenced = errors.New("file is referenced by names")

@@ -18,6 +18,9 @@ const (
 	SHA256Header = "X-Holdfast-Sha256"
 	// ModTimeHeader has Object.ModTime in the format of RFC 3339.
 	ModTimeHeader = "X-Holdfast-Mtime"
+	// NameHeader has a percent-encoded BUCKET/KEY. A client that may use only some buckets sends it with a read or a
+	// confirmation by hash, which is then authorized as one of that name.
+	NameHeader = "X-Holdfast-Name"
 )
 
 // minAttachBytes is the size from which PutObject first asks whether the archive has the content.
@@ -35,6 +38,16 @@ func (n Name) String() string { return n.Bucket + "/" + n.Key }
 
 func (n Name) makePath(resource string) string {
 	return makeBucketPath(n.Bucket) + "/" + resource + "/" + url.PathEscape(n.Key)
+}
+
+type nameKey struct{}
+
+// attachToContext makes the requests of the returned context send n as NameHeader.
+func (n Name) attachToContext(ctx context.Context) context.Context {
+	if n.Key == "" {
+		return ctx
+	}
+	return context.WithValue(ctx, nameKey{}, url.PathEscape(n.String()))
 }
 
 // Object is a name with the content that it refers to.
@@ -152,7 +165,7 @@ func (c *Client) GetObject(ctx context.Context, name Name, destination io.Writer
 // DownloadObject is Download for one version of an object. It fails with ErrConflict, not ErrNotFound, if an overwrite
 // has deleted that version. An object without a key is downloaded by its hash alone.
 func (c *Client) DownloadObject(ctx context.Context, object Object, received io.Reader, destination io.Writer) error {
-	err := c.Download(ctx, object.File, received, destination)
+	err := c.Download(object.attachToContext(ctx), object.File, received, destination)
 	if !errors.Is(err, ErrNotFound) || object.Key == "" {
 		return err
 	}
@@ -163,6 +176,11 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, received io.
 		return fmt.Errorf("%w: %v was overwritten during its download; fetch it again", ErrConflict, object.Name)
 	}
 	return err
+}
+
+// ConfirmObject is Confirm for an object's content. It also works with a credential that is limited to buckets.
+func (c *Client) ConfirmObject(ctx context.Context, object Object) (bool, error) {
+	return c.Confirm(object.attachToContext(ctx), object.SHA256)
 }
 
 // DeleteObject removes a name, and its content unless something else refers to that. An unknown key is no error.

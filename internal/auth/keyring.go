@@ -4,6 +4,7 @@ package auth
 import (
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -20,16 +21,6 @@ var (
 	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
 )
 
-// Credential is a directory credential with its derived secrets. It is immutable.
-type Credential struct {
-	AccessKey string
-	ReadOnly  bool
-	// SecretKey signs S3 requests.
-	SecretKey string
-
-	token []byte
-}
-
 // Keyring holds the credentials of the latest directory. It is safe for concurrent use, and a check takes no lock
 // and derives no key.
 type Keyring struct {
@@ -44,12 +35,7 @@ func NewKeyring(authority *identity.Authority) *Keyring { return &Keyring{author
 func (k *Keyring) SetDirectory(directory *wire.Directory) {
 	credentials := make(map[string]*Credential, len(directory.GetCredentials()))
 	for _, entry := range directory.GetCredentials() {
-		credentials[entry.AccessKey] = &Credential{
-			AccessKey: entry.AccessKey,
-			ReadOnly:  entry.ReadOnly,
-			SecretKey: k.authority.DeriveSecretKey(entry.AccessKey),
-			token:     []byte(k.authority.DeriveToken(entry.AccessKey)),
-		}
+		credentials[entry.AccessKey] = DeriveCredential(k.authority, entry)
 	}
 	k.credentials.Store(&credentials)
 }
@@ -67,9 +53,19 @@ func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 	return nil, ErrInvalidCredential
 }
 
-// VerifyBearer returns the credential of the bearer token in the value of an Authorization header. The time taken does
-// not depend on the token's secret part; the access key is not a secret.
+// VerifyBearer is AuthenticateBearer for data of the whole cluster, for which a credential that is limited to buckets
+// is invalid.
 func (k *Keyring) VerifyBearer(authorization string) (*Credential, error) {
+	credential, err := k.AuthenticateBearer(authorization)
+	if err == nil && credential.IsBucketLimited() {
+		return nil, fmt.Errorf("%w for data of the whole cluster: %w", ErrInvalidCredential, credential.CheckCluster())
+	}
+	return credential, err
+}
+
+// AuthenticateBearer returns the credential of the bearer token in the value of an Authorization header. The caller
+// must check its limits. The time taken does not depend on the token's secret part; the access key is not a secret.
+func (k *Keyring) AuthenticateBearer(authorization string) (*Credential, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, ErrNoToken

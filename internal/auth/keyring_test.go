@@ -17,7 +17,7 @@ func TestKeyringFollowsDirectory(t *testing.T) {
 	}
 	keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{{AccessKey: "READER", ReadOnly: true}}})
 	credential, err := keyring.VerifyBearer("Bearer " + token)
-	if err != nil || !credential.ReadOnly || credential.SecretKey != authority.DeriveSecretKey("READER") {
+	if err != nil || !errors.Is(credential.CheckWrite(), ErrForbidden) || credential.SecretKey != authority.DeriveSecretKey("READER") {
 		t.Fatalf("VerifyBearer returned %+v, %v", credential, err)
 	}
 	if _, err := keyring.VerifyBearer("Basic " + token); !errors.Is(err, ErrNoToken) {
@@ -35,5 +35,28 @@ func TestKeyringFollowsDirectory(t *testing.T) {
 	keyring.SetDirectory(&wire.Directory{})
 	if _, err := keyring.VerifyBearer("Bearer " + token); !errors.Is(err, ErrInvalidCredential) {
 		t.Errorf("error for a removed credential is %v; expected ErrInvalidCredential", err)
+	}
+}
+
+func TestGatewayThatIgnoresLimitsRefusesLimitedCredential(t *testing.T) {
+	authority := identity.NewAuthority(crypt.Key{1})
+	keyring := NewKeyring(authority)
+	for _, entry := range []*wire.Credential{
+		NewEntry("scanner", wire.CredentialLimits_ACCESS_APPEND_ONLY, nil),
+		NewEntry("viewer", wire.CredentialLimits_ACCESS_READ_ONLY, []string{"gallery"}),
+		NewEntry("curator", wire.CredentialLimits_ACCESS_READ_WRITE, []string{"gallery"}),
+	} {
+		issued := DeriveCredential(authority, entry)
+		keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{entry}})
+		if _, err := keyring.AuthenticateBearer("Bearer " + issued.GetToken()); err != nil {
+			t.Errorf("the token of %s is refused: %v", entry.Name, err)
+		}
+		keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{{AccessKey: entry.AccessKey, ReadOnly: entry.ReadOnly}}})
+		if _, err := keyring.AuthenticateBearer("Bearer " + issued.GetToken()); !errors.Is(err, ErrInvalidCredential) {
+			t.Errorf("error for %s without its limits is %v; expected ErrInvalidCredential", entry.Name, err)
+		}
+		if issued.SecretKey == authority.DeriveSecretKey(entry.AccessKey) {
+			t.Errorf("the secret key of %s does not depend on its limits", entry.Name)
+		}
 	}
 }

@@ -40,6 +40,10 @@ func addResendFlag(flags *pflag.FlagSet, options *transfer.Options) {
 	flags.BoolVar(&options.Resend, "resend", false, "also send unchanged files, and check their copies against them")
 }
 
+func addDryRunFlag(flags *pflag.FlagSet, options *transfer.Options) {
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "show what would change, and change nothing")
+}
+
 // addIgnoredRecursiveFlag accepts the flag that cp, mv and rm need for a prefix.
 func addIgnoredRecursiveFlag(flags *pflag.FlagSet, _ *transfer.Options) {
 	flags.BoolP("recursive", "r", false, "has no effect; subdirectories are always included")
@@ -71,12 +75,36 @@ func (r *batchRun) runTasks(ctx context.Context, tasks []transfer.Task, verb, lo
 		Location string `json:"location"`
 		Code     string `json:"code"`
 	}{summary, location, cliutil.GetExitCode(err).String()}
-	text := fmt.Sprintf("%s: %d %s", cliutil.EscapeText(location), summary.DoneCount, verb)
+	var planned strings.Builder
+	for _, path := range summary.Planned {
+		planned.WriteString(formatPlannedChange(path, verb))
+	}
+	if summary.IsDryRun {
+		verb = "would be " + verb
+	}
+	text := fmt.Sprintf("%s%s: %d %s", &planned, cliutil.EscapeText(location), summary.DoneCount, verb)
 	if summary.DoneBytes > 0 {
 		text += " (" + cliutil.FormatBytes(summary.DoneBytes) + ")"
 	}
 	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, len(summary.Ignored), len(summary.Failed), summary.Seconds)
 	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
+}
+
+// formatPlannedChange returns a dry run's line for one file. verb is a past participle.
+func formatPlannedChange(subject, verb string) string {
+	return "would be " + verb + ": " + cliutil.EscapeText(subject) + "\n"
+}
+
+// printChange prints the result of a change of one file. A dry run prints the planned change instead, if there is one.
+func (r *batchRun) printChange(subject, verb string, isUnchanged bool, result any, text string) error {
+	if r.options.IsDryRun {
+		planned := []string{}
+		if text = "no change: " + cliutil.EscapeText(subject) + "\n"; !isUnchanged {
+			planned, text = []string{subject}, formatPlannedChange(subject, verb)
+		}
+		result = map[string]any{"dry_run": true, "planned": planned}
+	}
+	return cliutil.PrintResult(r.command, result, text)
 }
 
 // isHash reports whether an argument is a SHA-256. A bucket's name is shorter.

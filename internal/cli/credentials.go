@@ -9,40 +9,84 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-const maxCredentialNameBytes = 128
+const (
+	maxCredentialNameBytes = 128
+	maxCredentialBuckets   = 100
+)
+
+var accessLabels = map[wire.CredentialLimits_Access]string{
+	wire.CredentialLimits_ACCESS_READ_ONLY: "read-only", wire.CredentialLimits_ACCESS_APPEND_ONLY: "append-only",
+	wire.CredentialLimits_ACCESS_READ_WRITE: "read-write",
+}
+
+type credentialFlags struct {
+	isReadOnly, isAppendOnly bool
+	buckets                  []string
+}
 
 func newCredentialsCommand() *cobra.Command {
-	credential := &wire.Credential{}
+	f := &credentialFlags{}
 	create := newOperatorCommand(&cobra.Command{Use: "create NAME", Short: "Create a credential, and print its token and S3 keys", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run *operatorRun) error {
-			credential.Name, credential.AccessKey = run.arguments[0], identity.NewAccessKey()
-			if length := len(credential.Name); length == 0 || length > maxCredentialNameBytes || !utf8.ValidString(credential.Name) {
-				return cliutil.UsageErrorf("NAME is %.40q; expected 1 to %d bytes of UTF-8", credential.Name, maxCredentialNameBytes)
-			}
-			if _, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCredential: credential}); err != nil {
-				return err
-			}
-			return printCredential(run, credential)
-		})
-	create.Flags().BoolVar(&credential.ReadOnly, "read-only", false, "allow only reads")
+		f.createCredential)
+	create.Flags().BoolVar(&f.isReadOnly, "read-only", false, "allow only reads")
+	create.Flags().BoolVar(&f.isAppendOnly, "append-only", false, "allow reads and uploads, but no delete, overwrite or rename")
+	create.Flags().StringSliceVar(&f.buckets, "bucket", nil, "allow only names in this bucket; may be repeated (default: the whole cluster)")
 	return newParentCommand("credentials", "Create, list and revoke clients' credentials", create,
 		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the credentials, without their secrets"}, listCredentials),
 		newOperatorCommand(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a token and its S3 keys", Args: cobra.ExactArgs(1)}, revokeCredential))
 }
 
+func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun) error {
+	name, access := run.arguments[0], wire.CredentialLimits_ACCESS_READ_WRITE
+	switch {
+	case name == "" || len(name) > maxCredentialNameBytes || !utf8.ValidString(name):
+		return cliutil.UsageErrorf("NAME is %.40q; expected 1 to %d bytes of UTF-8", name, maxCredentialNameBytes)
+	// An empty --bucket, as from an unset shell variable, must not stand for the whole cluster.
+	case len(f.buckets) > maxCredentialBuckets || (len(f.buckets) == 0 && run.command.Flags().Changed("bucket")):
+		return cliutil.UsageErrorf("--bucket names %d buckets; expected 1 to %d", len(f.buckets), maxCredentialBuckets)
+	case f.isReadOnly && f.isAppendOnly:
+		return cliutil.UsageErrorf("pass only one of --read-only and --append-only")
+	case f.isReadOnly:
+		access = wire.CredentialLimits_ACCESS_READ_ONLY
+	case f.isAppendOnly:
+		access = wire.CredentialLimits_ACCESS_APPEND_ONLY
+	}
+	for index, argument := range f.buckets {
+		f.buckets[index] = trimBucket(argument)
+		if err := names.ValidateBucket(f.buckets[index]); err != nil {
+			return cliutil.UsageErrorf("--bucket: %w", err)
+		}
+	}
+	credential := auth.NewEntry(name, access, f.buckets)
+	if credential.Limits != nil {
+		if _, err := run.GetUpgradedDirectory(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCredential: credential}); err != nil {
+		return err
+	}
+	return printCredential(run, credential)
+}
+
 func describeCredential(credential *wire.Credential) map[string]any {
-	return map[string]any{"access_key": credential.AccessKey, "name": credential.Name, "read_only": credential.ReadOnly}
+	access := auth.GetAccess(credential)
+	return map[string]any{
+		"access_key": credential.AccessKey, "name": credential.Name, "buckets": append([]string{}, credential.Limits.GetBuckets()...),
+		"read_only": access == wire.CredentialLimits_ACCESS_READ_ONLY, "append_only": access == wire.CredentialLimits_ACCESS_APPEND_ONLY,
+	}
 }
 
 func printCredential(run *operatorRun, credential *wire.Credential) error {
-	result := describeCredential(credential)
-	result["token"], result["secret_key"] = run.Authority.DeriveToken(credential.AccessKey), run.Authority.DeriveSecretKey(credential.AccessKey)
+	result, derived := describeCredential(credential), auth.DeriveCredential(run.Authority, credential)
+	result["token"], result["secret_key"] = derived.GetToken(), derived.SecretKey
 	return cliutil.PrintResult(run.command, result,
 		fmt.Sprintf("token:          %s\nS3 access key:  %s\nS3 secret key:  %s\n", result["token"], credential.AccessKey, result["secret_key"]))
 }
@@ -55,12 +99,12 @@ func listCredentials(ctx context.Context, run *operatorRun) error {
 	rows := []map[string]any{}
 	var text strings.Builder
 	for _, credential := range directory.Credentials {
-		access := "read-write"
-		if credential.ReadOnly {
-			access = "read-only"
+		scope := "all buckets"
+		if buckets := credential.Limits.GetBuckets(); len(buckets) > 0 {
+			scope = strings.Join(buckets, ",")
 		}
 		rows = append(rows, describeCredential(credential))
-		fmt.Fprintf(&text, "%s  %-10s  %q\n", credential.AccessKey, access, credential.Name)
+		fmt.Fprintf(&text, "%s  %-11s  %-20q  %s\n", credential.AccessKey, accessLabels[auth.GetAccess(credential)], credential.Name, scope)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"credentials": rows}, text.String())
 }

@@ -41,7 +41,11 @@ func listBuckets(ctx context.Context, command *cobra.Command, archive *client.Cl
 	}
 	var text strings.Builder
 	for _, bucket := range buckets {
-		fmt.Fprintf(&text, "%s  %s/\n", formatLocalTime(bucket.CreatedAt), cliutil.EscapeText(bucket.Name))
+		suffix := ""
+		if bucket.PublicRead {
+			suffix = "  (public)"
+		}
+		fmt.Fprintf(&text, "%s  %s/%s\n", formatLocalTime(bucket.CreatedAt), cliutil.EscapeText(bucket.Name), suffix)
 	}
 	return cliutil.PrintResult(command, client.BucketList{Buckets: buckets}, text.String())
 }

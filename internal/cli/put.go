@@ -37,7 +37,7 @@ archive/NAME/. Running the command again skips the files whose holders prove tha
   holdfast put scans family/letters`,
 		SuggestFor: []string{"upload"},
 		Args:       cobra.RangeArgs(1, 2),
-	}, []batchFlag{addOverwriteFlag, addResendFlag, addIgnoredRecursiveFlag}, putPath, completePath, completeName)
+	}, []batchFlag{addOverwriteFlag, addResendFlag, addDryRunFlag, addIgnoredRecursiveFlag}, putPath, completePath, completeName)
 }
 
 func putPath(ctx context.Context, run *batchRun) error {
@@ -121,15 +121,7 @@ func areSiblings(first, second string) bool {
 
 func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime time.Time, destination client.Name) error {
 	if destination.Bucket == "" {
-		var result client.PutResult
-		size := file.Info.Size()
-		if _, err := run.batch.RunOne(ctx, transfer.Task{Size: size, Run: func(ctx context.Context, onProgress func(int64)) (_ bool, err error) {
-			result, err = run.archive.PutWithProgress(ctx, file, size, onProgress)
-			return false, err
-		}}); err != nil {
-			return err
-		}
-		return cliutil.PrintResult(run.command, result, result.SHA256+"\n")
+		return putUnnamedFile(ctx, run, file)
 	}
 	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
 		return err
@@ -138,7 +130,23 @@ func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime
 	if err != nil {
 		return err
 	}
-	return cliutil.PrintResult(run.command, fileResult{Object: object, IsUnchanged: isUnchanged}, object.SHA256+"\n")
+	return run.printChange(destination.String(), "stored", isUnchanged, fileResult{Object: object, IsUnchanged: isUnchanged}, object.SHA256+"\n")
+}
+
+func putUnnamedFile(ctx context.Context, run *batchRun, file *client.LocalFile) error {
+	var result client.PutResult
+	size := file.Info.Size()
+	if _, err := run.batch.RunOne(ctx, transfer.Task{Size: size, Run: func(ctx context.Context, onProgress func(int64)) (_ bool, err error) {
+		if run.options.IsDryRun {
+			result.SHA256, err = run.archive.ComputeUploadHash(ctx, file, size)
+		} else {
+			result, err = run.archive.PutWithProgress(ctx, file, size, onProgress)
+		}
+		return false, err
+	}}); err != nil {
+		return err
+	}
+	return run.printChange(result.SHA256, "stored", false, result, result.SHA256+"\n")
 }
 
 // fileResult is the JSON result of a put or get of one named file.
@@ -176,6 +184,10 @@ func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
 func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
 	err := r.checkBucket(ctx, bucket)
 	if errors.Is(err, client.ErrNotFound) {
+		if r.options.IsDryRun {
+			r.command.PrintErr(formatPlannedChange("bucket "+bucket, "created"))
+			return nil
+		}
 		if err = r.archive.CreateBucket(ctx, bucket); err == nil && !r.options.IsQuiet {
 			fmt.Fprintf(r.command.ErrOrStderr(), "created bucket %s\n", bucket)
 		}

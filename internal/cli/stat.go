@@ -26,7 +26,10 @@ func newStatCommand() *cobra.Command {
 			return err
 		}
 		copies, err := archive.CheckCopies(ctx, object.SHA256)
-		if err != nil {
+		if errors.Is(err, client.ErrDenied) && object.Key != "" {
+			command.PrintErrln("The copies were not checked; that needs a credential of the whole cluster.")
+			return printDescription(command, object, client.CopyList{})
+		} else if err != nil {
 			return err
 		}
 		return errors.Join(printDescription(command, object, copies), checkReachable(copies))
@@ -34,7 +37,10 @@ func newStatCommand() *cobra.Command {
 }
 
 func printDescription(command *cobra.Command, object client.Object, copies client.CopyList) error {
-	text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n%s", object.Size, cliutil.FormatBytes(object.Size), object.SHA256, formatCopies(copies))
+	text := fmt.Sprintf("Size:    %d (%s)\nSHA-256: %s\n", object.Size, cliutil.FormatBytes(object.Size), object.SHA256)
+	if copies.FileID != "" {
+		text += formatCopies(copies)
+	}
 	if object.Key == "" {
 		return cliutil.PrintResult(command, struct {
 			client.File

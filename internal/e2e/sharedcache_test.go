@@ -17,17 +17,20 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 )
 
-// nginxConfigFormat also caches responses that declare no lifetime.
 const nginxConfigFormat = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http {
 	access_log off;
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+	%s
+}`
+
+// cachingProxyFormat also caches responses that declare no lifetime.
+const cachingProxyFormat = `
 	proxy_cache_path cache keys_zone=objects:1m;
 	server {
 		listen %s;
 		location / { proxy_pass %s; proxy_set_header Host $http_host; proxy_cache objects; proxy_cache_valid 200 1h; }
-	}
-}`
+	}`
 
 func (c *s3Cluster) checkCacheControl(t *testing.T) {
 	const stored = "public, max-age=60, s-maxage=600"
@@ -46,16 +49,25 @@ func (c *s3Cluster) checkCacheControl(t *testing.T) {
 
 // startCachingProxy returns the URL of an nginx in front of the first S3 endpoint.
 func (c *s3Cluster) startCachingProxy(t *testing.T) string {
+	return c.startNginx(t, findNginx(t), func(address string) string { return fmt.Sprintf(cachingProxyFormat, address, c.access.Endpoints[0]) })
+}
+
+func findNginx(t *testing.T) string {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
 			t.Skip("nginx is not installed")
 		}
 	}
+	return program
+}
+
+// startNginx returns the URL of an nginx whose http block has the result of formatConfig for its listen address.
+func (c *s3Cluster) startNginx(t *testing.T, program string, formatConfig func(address string) string) string {
 	listener := mustSucceed(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
 	c.require(listener.Close())
 	directory := t.TempDir()
-	c.require(os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfigFormat, listener.Addr(), c.access.Endpoints[0]), 0o600))
+	c.require(os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfigFormat, formatConfig(listener.Addr().String())), 0o600))
 	command := exec.CommandContext(t.Context(), program, "-p", directory, "-c", "nginx.conf")
 	command.Stderr = t.Output()
 	c.require(command.Start())

@@ -43,6 +43,8 @@ var errorStatuses = []struct {
 	{gateway.ErrRefused, http.StatusServiceUnavailable, "upload_refused"},
 	{gateway.ErrOverloaded, http.StatusServiceUnavailable, "overloaded"},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
+	{names.ErrOldCatalog, http.StatusConflict, "conflict"},
+	{auth.ErrForbidden, http.StatusForbidden, "forbidden"},
 	{auth.ErrNotReady, http.StatusServiceUnavailable, "unavailable"},
 	{auth.ErrNoToken, http.StatusUnauthorized, "unauthorized"},
 	{auth.ErrInvalidCredential, http.StatusUnauthorized, "unauthorized"},
@@ -88,7 +90,7 @@ func (h *Handler) writeError(current exchange, err error) int {
 		header.Set("WWW-Authenticate", `Bearer realm="holdfast"`)
 	}
 	status := h.writeJSON(current, response.StatusCode, response)
-	if status == http.StatusServiceUnavailable && current.request.Context().Err() != nil {
+	if status == http.StatusServiceUnavailable && current.ctx.Err() != nil {
 		return statusClientClosedRequest
 	}
 	return status

@@ -7,6 +7,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"log/slog"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httperror"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
 const filesPath = "/v1/files"
@@ -48,16 +50,10 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-type permission uint8
-
-const (
-	permissionNone permission = iota
-	permissionRead
-	permissionWrite
-)
-
 // exchange is one request and its response.
 type exchange struct {
+	// ctx replaces the request's context. For a change, it has the auth.Actor whose limits the name store enforces.
+	ctx       context.Context
 	writer    http.ResponseWriter
 	request   *http.Request
 	requestID string
@@ -65,11 +61,18 @@ type exchange struct {
 	// hashText is the path's hash in lower case, on routes that have one; sha256 is its value.
 	hashText string
 	sha256   [32]byte
+	// name is that of a path under /v1/buckets/, or the one that authorized a request by hash.
+	name names.Name
+	// credential is nil for an anonymous request, and for an operation that requires no permission.
+	credential *auth.Credential
+	// publicBucket is set if a bucket's settings authorized an anonymous request.
+	publicBucket *names.PublicBucket
 }
 
 // operation is one method of a route. serve either writes a response and returns its status, or returns an error.
 type operation struct {
 	permission permission
+	scope      scope
 	serve      func(exchange) (int, error)
 	metrics    *operationMetrics
 	// parameters lists the valid query parameters, unless ignoresQuery is set.
@@ -83,9 +86,9 @@ type operation struct {
 
 // route maps the methods of one path to operations. HEAD uses get.
 type route struct {
-	get, put, delete *operation
-	hasHash          bool
-	allow            string
+	get, put, delete, options *operation
+	hasHash                   bool
+	allow                     string
 }
 
 // Handler serves the API.
@@ -110,17 +113,17 @@ func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
 	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
-	filePermission := permissionRead
+	filePermission := permissionPublicRead
 	if config.PublicRead {
 		filePermission, h.cacheControl = permissionNone, []string{"public, max-age=3600, immutable"}
 	}
 	metrics := newRequestMetrics(config.Metrics)
 	define := func(name string, permission permission, serve func(exchange) (int, error)) *operation {
 		// No parameter can change what these reads return.
-		return &operation{permission: permission, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: permission != permissionWrite}
+		return &operation{permission: permission, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: permission < permissionWrite}
 	}
 	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
-		get: define("read", filePermission, h.serveRoutedRead), delete: define("delete", permissionWrite, h.serveDelete)}
+		get: define("read", filePermission, h.serveRoutedRead).setScope(scopeNamedFile), delete: define("delete", permissionDelete, h.serveDelete)}
 	h.subresourceRoutes = map[string]*route{}
 	addSubresource := func(name string, get *operation) {
 		h.subresourceRoutes[name] = &route{hasHash: true, allow: "GET, HEAD", get: get}
@@ -136,7 +139,7 @@ func NewHandler(config Config) *Handler {
 	h.fileRoute.delete.honoursHeader = func(name string) bool { return strings.HasPrefix(name, "If-") }
 	h.fixedRoutes[filesPath].put.honoursHeader = httpheader.IsDigestHeader
 	if config.Names != nil {
-		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation))
+		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation).setScope(scopeNamedFile))
 		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
 		h.addNameRoutes(metrics, filePermission)
 	}
@@ -148,7 +151,7 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	current := exchange{writer: writer, request: request, requestID: httperror.NewRequestID()}
+	current := exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID()}
 	// No cache may store a response, unless its operation replaces Cache-Control.
 	header := writer.Header()
 	header["X-Request-Id"], header["Cache-Control"] = []string{current.requestID}, noStoreValue
@@ -160,7 +163,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	operation, err := h.findOperation(&current)
 	if err == nil {
 		metrics = operation.metrics
-		if err = h.authorizeRequest(request, operation.permission); err == nil {
+		if err = h.authorizeRequest(&current, operation); err == nil {
 			current.query, err = operation.checkRequest(request)
 		}
 		if err == nil {
@@ -173,7 +176,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	metrics.recordRequest(status, time.Since(startTime))
 }
 
-// findOperation routes a request and fills in its hash.
+// findOperation routes a request and fills in its hash or name.
 func (h *Handler) findOperation(current *exchange) (*operation, error) {
 	request := current.request
 	var found *route
@@ -181,7 +184,7 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 	hashText, subresource, hasSubresource := strings.Cut(rest, "/")
 	switch {
 	case !isFilePath:
-		found = cmp.Or(h.fixedRoutes[request.URL.Path], h.findNameRoute(request.URL))
+		found = cmp.Or(h.fixedRoutes[request.URL.Path], h.findNameRoute(current))
 	case !hasSubresource:
 		found = h.fileRoute
 	default:
@@ -198,6 +201,8 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 		result = found.put
 	case http.MethodDelete:
 		result = found.delete
+	case http.MethodOptions:
+		result = found.options
 	}
 	if result == nil {
 		current.writer.Header().Set("Allow", found.allow)
@@ -222,22 +227,4 @@ func decodeHash(hash *[32]byte, text string) bool {
 
 func newHashError(text string) error {
 	return newError(http.StatusBadRequest, "invalid_hash", "sha256 is %.200q; expected 64 hexadecimal digits", text)
-}
-
-func (h *Handler) authorizeRequest(request *http.Request, required permission) error {
-	if required == permissionNone {
-		return nil
-	}
-	credential, err := h.authenticateRequest(request)
-	if err != nil {
-		return err
-	}
-	if required == permissionWrite && credential.ReadOnly {
-		return newError(http.StatusForbidden, "forbidden", "credential %s is read-only", credential.AccessKey)
-	}
-	return nil
-}
-
-func (h *Handler) authenticateRequest(request *http.Request) (*auth.Credential, error) {
-	return h.config.Keyring.VerifyBearer(request.Header.Get("Authorization"))
 }

@@ -15,7 +15,7 @@ import (
 // The operations in this file concern content that the archive already has. They need Config.Names.
 
 func (h *Handler) serveConfirmation(current exchange) (int, error) {
-	err := h.config.Names.Files.Confirm(current.request.Context(), current.sha256)
+	err := h.config.Names.Files.Confirm(current.ctx, current.sha256)
 	if err != nil && !errors.Is(err, gateway.ErrRefused) {
 		return 0, err
 	}
@@ -23,7 +23,7 @@ func (h *Handler) serveConfirmation(current exchange) (int, error) {
 }
 
 func (h *Handler) serveCheckedCopies(current exchange) (int, error) {
-	fileID, copies, err := h.config.Names.Files.CheckCopies(current.request.Context(), current.sha256)
+	fileID, copies, err := h.config.Names.Files.CheckCopies(current.ctx, current.sha256)
 	if err != nil {
 		return 0, err
 	}
@@ -45,8 +45,8 @@ func describeCopies(fileID string, copies []*wire.Copy) client.CopyList {
 
 // putReceived takes a condition of changeObject. One with a reference means that the name has the content and must not
 // be overwritten, so the object keeps its metadata.
-func (h *Handler) putReceived(current nameExchange, received *names.Received, attributes names.Attributes, condition *names.Condition) (*names.Object, error) {
-	ctx, store := current.request.Context(), h.config.Names.Store
+func (h *Handler) putReceived(current exchange, received *names.Received, attributes names.Attributes, condition *names.Condition) (*names.Object, error) {
+	ctx, store := current.ctx, h.config.Names.Store
 	if len(condition.GetReference()) == 0 {
 		return store.Put(ctx, current.name, received.Upload, attributes, condition)
 	}
@@ -61,7 +61,7 @@ func (h *Handler) putReceived(current nameExchange, received *names.Received, at
 }
 
 // serveMetadataUpdate sets the attributes that the request has, and keeps the object's others.
-func (h *Handler) serveMetadataUpdate(current nameExchange) (int, error) {
+func (h *Handler) serveMetadataUpdate(current exchange) (int, error) {
 	request := current.request
 	attributes, err := parseAttributes(request.Header)
 	if err != nil {
@@ -74,7 +74,7 @@ func (h *Handler) serveMetadataUpdate(current nameExchange) (int, error) {
 	if hashText := request.Header.Get(client.SHA256Header); !decodeHash(&expectedHash, hashText) {
 		return 0, newRequestError("%s is %.100q; expected the SHA-256 of the object's content", client.SHA256Header, hashText)
 	}
-	object, err := h.config.Names.Store.Copy(request.Context(), current.name, current.name, nil, func(object *names.Object) error {
+	object, err := h.config.Names.Store.Copy(current.ctx, current.name, current.name, nil, func(object *names.Object) error {
 		if !bytes.Equal(object.Sha256, expectedHash[:]) {
 			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %x", current.name, object.Sha256, expectedHash)
 		}
@@ -84,5 +84,5 @@ func (h *Handler) serveMetadataUpdate(current nameExchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return h.writeJSON(current.exchange, http.StatusOK, describeObject(current.name, object)), nil
+	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
 }

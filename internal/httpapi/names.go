@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const bucketsPath = "/v1/buckets"
@@ -27,12 +28,6 @@ type NamesConfig struct {
 	S3Address string
 	// PresignRead returns a URL of an S3 endpoint that reads an object.
 	PresignRead func(endpoint *url.URL, name names.Name, credential *auth.Credential, now time.Time, lifetime time.Duration) string
-}
-
-// nameExchange is an exchange on a route under /v1/buckets.
-type nameExchange struct {
-	exchange
-	name names.Name
 }
 
 // splitNamePath parses /v1/buckets/{bucket}/{resource}/{key}. It splits the escaped path, so that an escaped slash
@@ -48,26 +43,23 @@ func splitNamePath(location *url.URL) (name names.Name, resource string) {
 
 // addNameRoutes fills nameRoutes, whose keys are the resources of splitNamePath.
 func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permission) {
-	define := func(label string, permission permission, serve func(nameExchange) (int, error), parameters ...string) *operation {
-		return &operation{permission: permission, metrics: metrics.bindOperation(label), parameters: parameters, serve: func(current exchange) (int, error) {
-			name, _ := splitNamePath(current.request.URL)
-			return serve(nameExchange{current, name})
-		}}
+	define := func(label string, permission permission, serve func(exchange) (int, error), parameters ...string) *operation {
+		return &operation{permission: permission, scope: scopeBucket, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
 	}
-	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList)}
-	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits)}
+	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList).setScope(scopeAny)}
+	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits).setScope(scopeAny)}
 	h.nameRoutes = map[string]*route{
 		"": {
 			allow:  "GET, HEAD, PUT, DELETE",
 			get:    define("list_objects", permissionRead, h.serveObjectList, "prefix", "delimiter", "after", "limit"),
 			put:    define("create_bucket", permissionWrite, h.serveBucketCreation),
-			delete: define("delete_bucket", permissionWrite, h.serveBucketDeletion),
+			delete: define("delete_bucket", permissionDelete, h.serveBucketDeletion),
 		},
 		"objects": {
 			allow:  "GET, HEAD, PUT, DELETE",
 			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
 			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
-			delete: define("delete_object", permissionWrite, h.serveObjectDeletion),
+			delete: define("delete_object", permissionDelete, h.serveObjectDeletion),
 		},
 		"metadata": {
 			allow: "GET, HEAD, PUT",
@@ -75,18 +67,27 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 			put:   define("update_object", permissionWrite, h.serveMetadataUpdate),
 		},
 		"links": {allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"settings": {
+			allow: "PUT",
+			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
+		},
 	}
+	preflight := define("preflight", readPermission, h.servePreflight)
+	preflight.ignoresQuery = true
+	h.nameRoutes["objects"].options, h.nameRoutes["metadata"].options = preflight, preflight
 	objects := h.nameRoutes["objects"]
 	objects.get.hasValidators, objects.put.honoursHeader = true, isObjectPutHeader
 	h.nameRoutes["metadata"].put.honoursHeader = isAttachmentHeader
 }
 
-// findNameRoute returns nil for a path that is not under /v1/buckets/.
-func (h *Handler) findNameRoute(location *url.URL) *route {
+// findNameRoute sets current.name, or returns nil for a path that is not under /v1/buckets/.
+func (h *Handler) findNameRoute(current *exchange) *route {
+	location := current.request.URL
 	if !strings.HasPrefix(location.EscapedPath(), bucketsPath+"/") {
 		return nil
 	}
-	_, resource := splitNamePath(location)
+	name, resource := splitNamePath(location)
+	current.name = name
 	return h.nameRoutes[resource]
 }
 
@@ -94,58 +95,83 @@ func newRequestError(format string, args ...any) error {
 	return newError(http.StatusBadRequest, "invalid_request", format, args...)
 }
 
-// parseInteger returns a query parameter from 1 to maximum, or fallback if it is absent.
-func (e nameExchange) parseInteger(parameter string, fallback, maximum int) (int, error) {
+// parseInteger returns a query parameter from minimum to maximum, or fallback if it is absent.
+func (e exchange) parseInteger(parameter string, fallback, minimum, maximum int) (int, error) {
 	if !e.query.Has(parameter) {
 		return fallback, nil
 	}
 	value, err := strconv.Atoi(e.query.Get(parameter))
-	if err != nil || value < 1 || value > maximum {
-		return 0, newRequestError("%s is %.40q; expected 1 to %d", parameter, e.query.Get(parameter), maximum)
+	if err != nil || value < minimum || value > maximum {
+		return 0, newRequestError("%s is %.40q; expected %d to %d", parameter, e.query.Get(parameter), minimum, maximum)
 	}
 	return value, nil
 }
 
-func (h *Handler) serveLimits(current nameExchange) (int, error) {
-	return h.writeJSON(current.exchange, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
+func (h *Handler) serveLimits(current exchange) (int, error) {
+	return h.writeJSON(current, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
 }
 
-func (h *Handler) serveBucketList(current nameExchange) (int, error) {
-	buckets, err := h.config.Names.Store.ListBuckets(current.request.Context())
+func (h *Handler) serveBucketList(current exchange) (int, error) {
+	buckets, err := h.config.Names.Store.ListBuckets(current.ctx)
 	if err != nil {
 		return 0, err
 	}
 	list := client.BucketList{Buckets: []client.Bucket{}}
 	for _, bucket := range buckets {
-		list.Buckets = append(list.Buckets, client.Bucket{Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC()})
+		if current.credential.HasBucket(bucket.Name) {
+			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
+			list.Buckets = append(list.Buckets, client.Bucket{Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings})
+		}
 	}
-	return h.writeJSON(current.exchange, http.StatusOK, list), nil
+	return h.writeJSON(current, http.StatusOK, list), nil
 }
 
-func (h *Handler) serveBucketCreation(current nameExchange) (int, error) {
-	status, err := http.StatusCreated, h.config.Names.Store.CreateBucket(current.request.Context(), current.name.Bucket)
+func (h *Handler) serveBucketCreation(current exchange) (int, error) {
+	status, err := http.StatusCreated, h.config.Names.Store.CreateBucket(current.ctx, current.name.Bucket)
 	if errors.Is(err, names.ErrBucketExists) {
 		status = http.StatusOK
 	} else if err != nil {
 		return 0, err
 	}
-	return h.writeHeader(current.exchange, status), nil
+	return h.writeHeader(current, status), nil
 }
 
-func (h *Handler) serveBucketDeletion(current nameExchange) (int, error) {
-	if err := h.config.Names.Store.DeleteBucket(current.request.Context(), current.name.Bucket); err != nil && !errors.Is(err, names.ErrNoBucket) {
+func (h *Handler) serveBucketSettings(current exchange) (int, error) {
+	isPublic, err := strconv.ParseBool(current.query.Get("public_read"))
+	if err != nil {
+		return 0, newRequestError("public_read is %.40q; expected true or false", current.query.Get("public_read"))
+	}
+	if current.name.Key != "" || current.request.ContentLength != 0 {
+		return 0, newRequestError("the request has a key or a body; settings are query parameters, and apply to a whole bucket")
+	}
+	maxAge, err := current.parseInteger("max_age_s", int(client.DefaultMaxAge.Seconds()), 0, int(client.MaxAgeLimit.Seconds()))
+	if err != nil {
 		return 0, err
 	}
-	return h.writeHeader(current.exchange, http.StatusNoContent), nil
+	if !isPublic {
+		maxAge = 0
+	}
+	settings := &wire.BucketSettings{PublicRead: isPublic, MaxAgeS: uint32(maxAge)}
+	if err := h.config.Names.Store.SetBucketSettings(current.ctx, current.name.Bucket, settings); err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: maxAge}), nil
 }
 
-func (h *Handler) serveObjectList(current nameExchange) (int, error) {
-	limit, err := current.parseInteger("limit", names.MaxListEntries, names.MaxListEntries)
+func (h *Handler) serveBucketDeletion(current exchange) (int, error) {
+	if err := h.config.Names.Store.DeleteBucket(current.ctx, current.name.Bucket); err != nil && !errors.Is(err, names.ErrNoBucket) {
+		return 0, err
+	}
+	return h.writeHeader(current, http.StatusNoContent), nil
+}
+
+func (h *Handler) serveObjectList(current exchange) (int, error) {
+	limit, err := current.parseInteger("limit", names.MaxListEntries, 1, names.MaxListEntries)
 	if err != nil {
 		return 0, err
 	}
 	query, bucket := current.query, current.name.Bucket
-	page, err := h.config.Names.Store.ListObjects(current.request.Context(), bucket,
+	page, err := h.config.Names.Store.ListObjects(current.ctx, bucket,
 		names.ListOptions{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), After: query.Get("after"), Limit: limit})
 	if err != nil {
 		return 0, err
@@ -161,7 +187,7 @@ func (h *Handler) serveObjectList(current nameExchange) (int, error) {
 			result.NextAfter = entry.Key
 		}
 	}
-	return h.writeJSON(current.exchange, http.StatusOK, result), nil
+	return h.writeJSON(current, http.StatusOK, result), nil
 }
 
 func describeObject(name names.Name, object *names.Object) client.Object {
@@ -171,16 +197,16 @@ func describeObject(name names.Name, object *names.Object) client.Object {
 	}
 }
 
-func (h *Handler) serveMetadata(current nameExchange) (int, error) {
-	object, err := h.config.Names.Store.Stat(current.request.Context(), current.name)
+func (h *Handler) serveMetadata(current exchange) (int, error) {
+	object, err := h.config.Names.Store.Stat(current.ctx, current.name)
 	if err != nil {
 		return 0, err
 	}
-	return h.writeJSON(current.exchange, http.StatusOK, describeObject(current.name, object)), nil
+	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
 }
 
-func (h *Handler) serveLink(current nameExchange) (int, error) {
-	seconds, err := current.parseInteger("lifetime_s", int(client.DefaultLinkLifetime.Seconds()), int(client.MaxLinkLifetime.Seconds()))
+func (h *Handler) serveLink(current exchange) (int, error) {
+	seconds, err := current.parseInteger("lifetime_s", int(client.DefaultLinkLifetime.Seconds()), 1, int(client.MaxLinkLifetime.Seconds()))
 	if err != nil {
 		return 0, err
 	}
@@ -188,20 +214,16 @@ func (h *Handler) serveLink(current nameExchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if _, err := h.config.Names.Store.Stat(current.request.Context(), current.name); err != nil {
-		return 0, err
-	}
-	credential, err := h.authenticateRequest(current.request)
-	if err != nil {
+	if _, err := h.config.Names.Store.Stat(current.ctx, current.name); err != nil {
 		return 0, err
 	}
 	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
-	link := client.Link{URL: h.config.Names.PresignRead(endpoint, current.name, credential, now, lifetime), ExpiresAt: now.Add(lifetime)}
-	return h.writeJSON(current.exchange, http.StatusOK, link), nil
+	link := client.Link{URL: h.config.Names.PresignRead(endpoint, current.name, current.credential, now, lifetime), ExpiresAt: now.Add(lifetime)}
+	return h.writeJSON(current, http.StatusOK, link), nil
 }
 
 // findS3Endpoint returns the request's endpoint parameter, or else its host with the S3 port.
-func (h *Handler) findS3Endpoint(current nameExchange) (*url.URL, error) {
+func (h *Handler) findS3Endpoint(current exchange) (*url.URL, error) {
 	if text := current.query.Get("endpoint"); text != "" {
 		endpoint, err := url.Parse(text)
 		if err != nil || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {

@@ -20,23 +20,23 @@ import (
 
 const maxContentTypeBytes = 1024
 
-func (h *Handler) serveObjectRead(current nameExchange) (status int, err error) {
-	err = h.config.Names.Store.Visit(current.request.Context(), current.name, func(object *names.Object) (err error) {
+func (h *Handler) serveObjectRead(current exchange) (status int, err error) {
+	err = h.config.Names.Store.Visit(current.ctx, current.name, func(object *names.Object) (err error) {
 		status, err = h.sendObject(current, object)
 		return err
 	})
 	return status, err
 }
 
-func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, error) {
+func (h *Handler) sendObject(current exchange, object *names.Object) (int, error) {
 	request, header, entityTag := current.request, current.writer.Header(), `"`+object.EntityTag+`"`
 	validators := httpheader.GetValidators(object)
 	switch validators.EvaluateConditions(request.Header, "") {
 	case http.StatusPreconditionFailed:
 		return 0, newPreconditionError(entityTag)
 	case http.StatusNotModified:
-		header["Etag"], header["Cache-Control"] = []string{entityTag}, privateNoCacheValue
-		return h.writeHeader(current.exchange, http.StatusNotModified), nil
+		header["Etag"], header["Cache-Control"] = []string{entityTag}, current.getCacheControl(object)
+		return h.writeHeader(current, http.StatusNotModified), nil
 	}
 	selected, status, err := current.selectRange(current.getEffectiveRange(validators), object.Size)
 	if err != nil {
@@ -45,7 +45,7 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 	var body io.WriterTo
 	if request.Method == http.MethodGet && selected.Length > 0 {
 		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
-		content, err := h.config.Names.Files.ReadRange(request.Context(), [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
+		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
 		if err != nil {
 			return 0, err
 		}
@@ -53,6 +53,7 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 		body, selected.Length = content, content.Length
 	}
 	h.setFileHeaders(header, entityTag, selected.Length)
+	header["Cache-Control"] = current.getCacheControl(object)
 	setObjectHeaders(header, describeObject(current.name, object))
 	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
 		header.Set("Content-Encoding", encoding)
@@ -61,14 +62,20 @@ func (h *Handler) sendObject(current nameExchange, object *names.Object) (int, e
 		header.Set("Content-Range", selected.FormatContentRange(object.Size))
 	}
 	if body == nil {
-		return h.writeHeader(current.exchange, status), nil
+		return h.writeHeader(current, status), nil
 	}
-	return h.sendBody(current.exchange, status, body), nil
+	return h.sendBody(current, status, body), nil
+}
+
+func (e exchange) getCacheControl(object *names.Object) []string {
+	if e.publicBucket != nil {
+		return e.publicBucket.GetCacheControl(object)
+	}
+	// Unlike a hash, a name can get other content.
+	return privateNoCacheValue
 }
 
 func setObjectHeaders(header http.Header, object client.Object) {
-	// Unlike a hash, a name can get other content.
-	header["Cache-Control"] = privateNoCacheValue
 	header.Set("Content-Type", object.ContentType)
 	header.Set("Last-Modified", object.StoredAt.Format(http.TimeFormat))
 	header.Set(client.SHA256Header, object.SHA256)
@@ -77,15 +84,15 @@ func setObjectHeaders(header http.Header, object client.Object) {
 	}
 }
 
-func (h *Handler) serveObjectDeletion(current nameExchange) (int, error) {
-	if err := h.config.Names.Store.Delete(current.request.Context(), current.name, nil); err != nil {
+func (h *Handler) serveObjectDeletion(current exchange) (int, error) {
+	if err := h.config.Names.Store.Delete(current.ctx, current.name, nil); err != nil {
 		return 0, err
 	}
-	return h.writeHeader(current.exchange, http.StatusNoContent), nil
+	return h.writeHeader(current, http.StatusNoContent), nil
 }
 
 // serveObjectPut takes the content from the body, from a stored file or from another name.
-func (h *Handler) serveObjectPut(current nameExchange) (int, error) {
+func (h *Handler) serveObjectPut(current exchange) (int, error) {
 	mayOverwrite, err := strconv.ParseBool(cmp.Or(current.query.Get("overwrite"), "true"))
 	if err != nil {
 		return 0, newRequestError("overwrite is %.40q; expected true or false", current.query.Get("overwrite"))
@@ -99,7 +106,7 @@ func (h *Handler) serveObjectPut(current nameExchange) (int, error) {
 	if query.Has("source_sha256") && !isCopy {
 		return 0, newRequestError("source_sha256 needs copy_from or move_from; the header %s checks a body", client.SHA256Header)
 	}
-	if err := h.config.Names.Store.CheckName(current.request.Context(), current.name); err != nil {
+	if err := h.config.Names.Store.CheckName(current.ctx, current.name); err != nil {
 		return 0, err
 	}
 	put := h.storeObject
@@ -111,11 +118,11 @@ func (h *Handler) serveObjectPut(current nameExchange) (int, error) {
 		return 0, err
 	}
 	current.writer.Header().Set("Etag", `"`+object.EntityTag+`"`)
-	return h.writeJSON(current.exchange, http.StatusOK, describeObject(current.name, object)), nil
+	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
 }
 
-func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.Object, error) {
-	request, ctx := current.request, current.request.Context()
+func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Object, error) {
+	request, ctx := current.request, current.ctx
 	attributes, err := parseAttributes(request.Header)
 	if err != nil {
 		return nil, err
@@ -132,7 +139,7 @@ func (h *Handler) storeObject(current nameExchange, mayOverwrite bool) (*names.O
 }
 
 // receiveContent returns the attached file or the body, verified against the request's digests. The caller closes it.
-func (h *Handler) receiveContent(current nameExchange) (received *names.Received, err error) {
+func (h *Handler) receiveContent(current exchange) (received *names.Received, err error) {
 	request, store := current.request, h.config.Names.Store
 	if current.query.Has("attach") {
 		var hash [32]byte
@@ -148,10 +155,10 @@ func (h *Handler) receiveContent(current nameExchange) (received *names.Received
 				return nil, fmt.Errorf("%w: attach is %s; %s is %.100q", httpheader.ErrDigestMismatch, hashText, client.SHA256Header, declared)
 			}
 		}
-		return store.ReceiveStored(request.Context(), hash)
+		return store.ReceiveStored(current.ctx, hash)
 	}
-	err = h.readBody(current.exchange, func(body io.Reader, verify func([32]byte) error) (err error) {
-		if received, err = store.Receive(request.Context(), body, request.ContentLength); err != nil {
+	err = h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
+		if received, err = store.Receive(current.ctx, body, request.ContentLength); err != nil {
 			return err
 		}
 		if err = verify(received.SHA256); err != nil {
@@ -206,13 +213,19 @@ func (h *Handler) changeObject(ctx context.Context, name names.Name, sha256 []by
 
 // copyObject serves copy_from and move_from. A move always writes a new version of its destination, and deletes only
 // the version that it copied, so concurrent moves cannot delete every name of the content.
-func (h *Handler) copyObject(current nameExchange, mayOverwrite bool) (*names.Object, error) {
-	ctx, store, query := current.request.Context(), h.config.Names.Store, current.query
+func (h *Handler) copyObject(current exchange, mayOverwrite bool) (*names.Object, error) {
+	ctx, store, query := current.ctx, h.config.Names.Store, current.query
 	if err := checkChangeHeaders(current.request.Header, nil); err != nil {
 		return nil, err
 	}
 	if current.request.Header["Content-Type"] != nil {
 		return nil, newRequestError("Content-Type is not supported with copy_from or move_from, which keep the source's attributes")
+	}
+	if query.Has("move_from") {
+		// The store would refuse only the delete, and leave the copy.
+		if err := current.credential.CheckDelete(); err != nil {
+			return nil, err
+		}
 	}
 	var source names.Name
 	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")

@@ -43,7 +43,7 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
 		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, 0)
 	}
-	size, err := h.config.Backend.Stat(request.Context(), current.sha256)
+	size, err := h.config.Backend.Stat(current.ctx, current.sha256)
 	if err != nil {
 		return 0, err
 	}
@@ -71,16 +71,19 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, size int64) (int, error) {
 	isPartial := selected.Length >= 0
 	isPlayer := isPartial && httpheader.IsPlayerRange(current.request)
-	content, err := h.config.Backend.Read(current.request.Context(), current.sha256, selected.Offset, selected.Length, isPlayer)
+	content, err := h.config.Backend.Read(current.ctx, current.sha256, selected.Offset, selected.Length, isPlayer)
 	if err != nil {
 		return 0, err
 	}
 	defer content.Body.Close()
 	status, header := http.StatusOK, current.writer.Header()
 	h.setFileHeaders(header, entityTag, content.Length)
-	header["X-Cache"] = cacheMissValue
-	if content.CacheHit {
+	switch {
+	case current.name.Bucket != "": // A hit would reveal a read of the same content in another bucket.
+	case content.CacheHit:
 		header["X-Cache"] = cacheHitValue
+	default:
+		header["X-Cache"] = cacheMissValue
 	}
 	if selected.Length = content.Length; isPartial {
 		status, header["Content-Range"] = http.StatusPartialContent, []string{selected.FormatContentRange(size)}

@@ -12,7 +12,7 @@ import (
 const statusTimeout = 5 * time.Second
 
 func (h *Handler) serveStatus(current exchange) (int, error) {
-	ctx, cancel := context.WithTimeout(current.request.Context(), statusTimeout)
+	ctx, cancel := context.WithTimeout(current.ctx, statusTimeout)
 	defer cancel()
 	shards, err := h.config.Backend.GetShardStatuses(ctx)
 	if err != nil {
@@ -38,7 +38,7 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 }
 
 func (h *Handler) serveCopies(current exchange) (int, error) {
-	fileID, copies, err := h.config.Backend.ListCopies(current.request.Context(), current.sha256)
+	fileID, copies, err := h.config.Backend.ListCopies(current.ctx, current.sha256)
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 )
 
@@ -19,7 +20,7 @@ func (h *Handler) serveUpload(current exchange) (int, error) {
 	}
 	var stored StoredFile
 	err := h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
-		stored, err = h.config.Backend.Put(request.Context(), body, request.ContentLength, verify)
+		stored, err = h.config.Backend.Put(current.ctx, body, request.ContentLength, verify)
 		return err
 	})
 	if err != nil {
@@ -37,13 +38,17 @@ func (h *Handler) serveUpload(current exchange) (int, error) {
 
 // serveDelete answers 204 for an unknown file too, so that a retry has the same result as the first request.
 func (h *Handler) serveDelete(current exchange) (int, error) {
-	ctx := current.request.Context()
+	ctx := current.ctx
 	if current.getValidators().EvaluateConditions(current.request.Header, "") != 0 {
 		// 204 would promise that no gateway serves the file, which only a delete establishes.
 		_, err := h.config.Backend.Stat(ctx, current.sha256)
 		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
 	}
-	switch err := h.config.Backend.Delete(ctx, current.sha256); {
+	err := h.config.Backend.Delete(ctx, current.sha256)
+	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) {
+		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
+	}
+	switch {
 	case errors.Is(err, gateway.ErrDeletePending):
 		current.writer.Header().Set("Retry-After", retryAfterSeconds)
 		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%v", err)), nil

@@ -10,11 +10,12 @@ var (
 	trackingPrefixes   = []string{"utm_", "mtm_", "pk_", "mc_", "gad_", "hsa_", "_hs", "__hs"}
 	trackingParameters = []string{
 		"fbclid", "gclid", "gclsrc", "dclid", "gbraid", "wbraid", "srsltid", "msclkid", "twclid", "ttclid", "yclid",
-		"igshid", "igsh", "li_fat_id", "mkt_tok", "_ga", "_gl", "_kx", "ref", "ref_src",
+		"igshid", "igsh", "li_fat_id", "mkt_tok", "_ga", "_gl", "_kx", "ref", "ref_src", "v",
 	}
 )
 
-// DeleteTrackingParameters removes the parameters that newsletters and social networks append to a link.
+// DeleteTrackingParameters removes the parameters that newsletters and social networks append to a link, and "v",
+// with which a site bypasses caches.
 func DeleteTrackingParameters(query url.Values) {
 	for parameter := range query {
 		if slices.Contains(trackingParameters, parameter) ||

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -24,6 +25,8 @@ const abortConcurrency = 64
 type Bucket struct {
 	Name      string
 	CreatedAt time.Time
+	// Settings is nil until it is first set.
+	Settings *wire.BucketSettings
 }
 
 func isExisting(record *wire.BucketRecord) bool {
@@ -31,7 +34,7 @@ func isExisting(record *wire.BucketRecord) bool {
 }
 
 func makeNextVersion(record *wire.BucketRecord, state wire.BucketRecord_State) *wire.BucketRecord {
-	return &wire.BucketRecord{State: state, Version: record.Version + 1, CreatedMs: record.CreatedMs, Nonce: rand.Uint64()}
+	return &wire.BucketRecord{State: state, Version: record.Version + 1, CreatedMs: record.CreatedMs, Nonce: rand.Uint64(), Settings: record.Settings}
 }
 
 // setBucket reports whether the shard has record afterwards. Shard 0's version grows by one at a time, so there a
@@ -64,7 +67,7 @@ func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.Buc
 // StatBucket returns a bucket's current description, or ErrNoBucket.
 func (s *Store) StatBucket(ctx context.Context, bucket string) (Bucket, error) {
 	record, _, err := s.readBucket(ctx, bucket)
-	return Bucket{bucket, time.UnixMilli(record.GetCreatedMs())}, err
+	return Bucket{bucket, time.UnixMilli(record.GetCreatedMs()), record.GetSettings()}, err
 }
 
 // CheckName finds a mistyped name before its body is received. It remembers the buckets that it has seen, so a later
@@ -105,8 +108,14 @@ func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 		} else if !errors.Is(err, ErrNoBucket) && !errors.Is(err, errMayLackNames) {
 			return err
 		}
+		// A gateway may still take a deleted bucket of this name for public.
+		if record.Settings != nil {
+			if err := waitForSnapshotExpiry(ctx); err != nil {
+				return err
+			}
+		}
 		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
-		record.CreatedMs = time.Now().UnixMilli()
+		record.CreatedMs, record.Settings = time.Now().UnixMilli(), nil
 		isSet, err := shards[0].setBucket(ctx, bucket, record)
 		if isSet {
 			ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
@@ -177,6 +186,9 @@ func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 		}
 		if isSet || err != nil {
 			s.knownBuckets.Delete(bucket)
+			if !errors.Is(err, ErrBucketNotEmpty) {
+				auth.GetActor(ctx).LogChange(s.config.Logger, "delete_bucket", err, "bucket", bucket)
+			}
 			return err
 		}
 	}
@@ -224,7 +236,7 @@ func (s *Store) ListBuckets(ctx context.Context) (buckets []Bucket, err error) {
 	}
 	err = scanRecords(ctx, shards[0], wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
 		if isExisting(record) {
-			buckets = append(buckets, Bucket{string(key[1:]), time.UnixMilli(record.CreatedMs)})
+			buckets = append(buckets, Bucket{string(key[1:]), time.UnixMilli(record.CreatedMs), record.Settings})
 		}
 		return nil
 	})

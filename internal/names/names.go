@@ -9,6 +9,7 @@
 //   - A reference without a name is removed only after its name's shard has committed that it will never accept it.
 //   - A shard accepts a name only while its copy of the bucket is active, and a bucket is deleted only after every
 //     shard has deactivated its copy.
+//   - A context with an auth.Actor neither finds nor changes an object beyond the limits of the actor's credential.
 //
 // Errors wrap those of this package or of package gateway. A change that fails with gateway.ErrUnavailable may have
 // taken effect. All methods of Store are safe for concurrent use.
@@ -31,6 +32,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/batch"
@@ -123,6 +125,9 @@ type Store struct {
 	shards     atomic.Pointer[[]*shard]
 	// knownBuckets has the buckets that existed when CheckName last asked.
 	knownBuckets sync.Map
+	// publicSnapshot is nil until the first anonymous request.
+	publicSnapshot atomic.Pointer[publicSnapshot]
+	publicScans    singleflight.Group
 }
 
 // New returns a Store, which releases references and expires multipart uploads in the background until Close.
@@ -238,8 +243,8 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 }
 
-// changeName commits a change in its name's shard, and converts a rejection to an error.
-func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+// commitChange commits a change in its name's shard, and converts a rejection to an error.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
 	name := Name{change.Bucket, change.Key}
 	if change.OperationId = change.Object.GetReference(); change.Object == nil {
 		change.OperationId = wire.NewReference(shard.index, time.Now())

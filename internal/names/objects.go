@@ -28,6 +28,9 @@ type Condition = wire.NameCondition
 
 // Stat returns an object's current description, or ErrNoObject.
 func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
+	if err := checkBucketAccess(ctx, name.Bucket); err != nil {
+		return nil, err
+	}
 	if cached := s.getCachedObject(name); cached != nil {
 		return cached, nil
 	}
@@ -125,7 +128,7 @@ func (s *Store) commitObject(ctx context.Context, shard *shard, object *Object, 
 	if _, err := s.changeName(context.WithoutCancel(ctx), shard, change); err != nil {
 		return nil, err
 	}
-	return object, nil
+	return change.Object, nil
 }
 
 // getFileShard requires that listShards has succeeded.

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/selwyn-commons/holdfast/internal/asynchash"
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 )
 
@@ -27,6 +28,9 @@ func (s *Store) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*R
 // ReceiveStored reads a stored file as if a client had sent it. A mere reference would not do for a new name: the file
 // may have too few copies to acknowledge, and its MD5 is unknown.
 func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, error) {
+	if actor := auth.GetActor(ctx); actor != nil && actor.IsBucketLimited() {
+		return nil, actor.CheckCluster()
+	}
 	size, err := s.config.Files.Stat(ctx, sha256)
 	if err != nil {
 		return nil, err

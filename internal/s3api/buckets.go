@@ -11,7 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
-// owner stands for the archive: every credential sees the same buckets.
+// owner stands for the archive, which owns every bucket.
 type owner struct{ ID, DisplayName string }
 
 var archiveOwner = &owner{"holdfast", "holdfast"}
@@ -37,6 +37,9 @@ func (h *Handler) headBucket(e *exchange) error {
 }
 
 func (h *Handler) deleteBucket(e *exchange) error {
+	if err := e.signature.credential.CheckDelete(); err != nil {
+		return err
+	}
 	if err := h.Names.DeleteBucket(e.ctx, e.name.Bucket); err != nil {
 		return err
 	}
@@ -66,7 +69,7 @@ func (h *Handler) listBuckets(e *exchange) error {
 		ContinuationToken string `xml:",omitempty"`
 	}{Owner: archiveOwner}
 	for _, bucket := range buckets {
-		if !strings.HasPrefix(bucket.Name, e.query.Get("prefix")) || bucket.Name < e.query.Get("continuation-token") {
+		if !e.signature.credential.HasBucket(bucket.Name) || !strings.HasPrefix(bucket.Name, e.query.Get("prefix")) || bucket.Name < e.query.Get("continuation-token") {
 			continue
 		}
 		if len(result.Buckets.Bucket) == max(limit, 1) {

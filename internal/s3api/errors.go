@@ -68,6 +68,7 @@ var errorCodes = []struct {
 	{httpheader.ErrDigestMismatch, codeBadDigest},
 	{httpheader.ErrLengthRequired, codeMissingContentLength},
 	{auth.ErrInvalidCredential, errorCode{"InvalidAccessKeyId", http.StatusForbidden}},
+	{auth.ErrForbidden, codeAccessDenied},
 	{auth.ErrNotReady, codeUnavailable},
 	{gateway.ErrTooLarge, codeEntityTooLarge},
 	{gateway.ErrOverloaded, errorCode{"SlowDown", http.StatusServiceUnavailable}},

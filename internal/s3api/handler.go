@@ -34,7 +34,7 @@ type Config struct {
 	Keyring *auth.Keyring
 	// MaxFileBytes is the size of the largest object.
 	MaxFileBytes int64
-	// PublicRead allows GetObject and HeadObject without a signature.
+	// PublicRead allows GetObject and HeadObject without a signature in every bucket.
 	PublicRead bool
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
@@ -78,6 +78,8 @@ type exchange struct {
 	name      names.Name
 	// signature is nil for an anonymous request.
 	signature *signature
+	// publicBucket is set if a bucket's settings authorized an anonymous request.
+	publicBucket *names.PublicBucket
 	// body is nil for a request without one.
 	body *httpbody.Reader
 	// status is zero until the response starts.
@@ -142,7 +144,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // admitRequest authenticates, routes and authorizes a request.
 func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, err error) {
 	request := e.request
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions
 	if request.URL.RawQuery != "" {
 		if e.query, err = parseQuery(request.URL.RawQuery, isRead && request.Header["Authorization"] == nil); err != nil {
 			return nil, err
@@ -161,12 +163,15 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	e.name.Bucket, e.name.Key, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	found = h.findOperation(e)
 	switch {
-	case e.signature == nil && (!h.PublicRead || found == nil || !isRead || found.level != levelObject || found.subresource != ""):
-		return found, newError(codeAccessDenied, "the request needs a signature of version 4")
+	case e.signature == nil:
+		err = h.authorizeAnonymous(e, found, isRead)
 	case found == nil:
 		return nil, newError(codeNotImplemented, "%s of %.200q with the query %.200q is not supported", request.Method, request.URL.Path, e.query.Encode())
-	case !isRead && e.signature.credential.ReadOnly:
-		return found, newError(codeAccessDenied, "credential %s is read-only", e.signature.credential.AccessKey)
+	default:
+		err = e.authorizeCredential(found, isRead)
+	}
+	if err != nil {
+		return found, err
 	}
 	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
 		return found, err

@@ -48,6 +48,7 @@ func (h *Handler) listOperations() []operation {
 		{"CompleteMultipartUpload", levelObject, post, "uploadId", nil, false, h.completeUpload},
 		{"AbortMultipartUpload", levelObject, remove, "uploadId", nil, false, h.abortUpload},
 		{"ListParts", levelObject, get, "uploadId", []string{"max-parts", "part-number-marker"}, false, h.listParts},
+		{"OptionsObject", levelObject, http.MethodOptions, "", readParameters, false, servePreflight},
 		{"ListObjects", levelBucket, get, "", listParameters("marker", "max-keys"), false, h.listObjects},
 		{"ListObjectsV2", levelBucket, get, "list-type", listParameters("continuation-token", "start-after", "fetch-owner", "max-keys"), false, h.listObjects},
 		{"ListMultipartUploads", levelBucket, get, "uploads", listParameters("key-marker", "upload-id-marker", "max-uploads"), false, h.listUploads},

@@ -140,6 +140,9 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 			header[name] = values[:1]
 		}
 	}
+	if e.publicBucket != nil {
+		header["Cache-Control"] = e.publicBucket.GetCacheControl(object)
+	}
 	restrictCaching(header, e.signature)
 	values := []string{
 		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),

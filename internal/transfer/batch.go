@@ -44,6 +44,8 @@ type Options struct {
 	Overwrite bool
 	// Resend sends a file also when its name has the content, so that the holders' proofs are checked against it.
 	Resend bool
+	// IsDryRun makes uploads compare, but neither send nor change anything. Summary.Planned then lists the tasks with work to do.
+	IsDryRun bool
 	// Log receives progress and problems: bars if it is a terminal, and otherwise lines.
 	Log io.Writer
 	// IsQuiet omits the progress.
@@ -67,6 +69,9 @@ type Summary struct {
 	Failed         []Problem `json:"failed"`
 	Ignored        []Problem `json:"ignored"`
 	Seconds        float64   `json:"seconds"`
+	IsDryRun       bool      `json:"dry_run,omitempty"`
+	// Planned has the sorted paths that a dry run counts in DoneCount.
+	Planned []string `json:"planned,omitempty"`
 }
 
 // Task is the work for one file.
@@ -146,6 +151,9 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 		b.outageCount = 0
 		b.summary.DoneCount++
 		b.summary.DoneBytes += task.Size
+		if b.options.IsDryRun {
+			b.summary.Planned = append(b.summary.Planned, task.Path)
+		}
 	}
 	return b.outageCount < maxConsecutiveOutages
 }
@@ -178,7 +186,8 @@ func (b *Batch) Run(parent context.Context, tasks []Task) (Summary, error) {
 	running.Wait()
 	display.stop()
 	summary := b.summary
-	summary.Seconds = time.Since(b.startedAt).Seconds()
+	summary.Seconds, summary.IsDryRun = time.Since(b.startedAt).Seconds(), b.options.IsDryRun
+	slices.Sort(summary.Planned)
 	slices.SortFunc(summary.Failed, func(first, second Problem) int { return cmp.Compare(first.Path, second.Path) })
 	switch {
 	case summary.RemainingCount > 0 && parent.Err() != nil:

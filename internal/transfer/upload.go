@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
 // PlanUpload returns a task for each regular file and each empty directory under directory. A key is prefix.Key and
@@ -19,6 +20,9 @@ import (
 func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
 	storedObjects := map[string]client.Object{}
 	for object, err := range b.archive.ListObjects(ctx, prefix) {
+		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) {
+			break // A dry run has not created the bucket.
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +100,7 @@ func (b *Batch) uploadFile(ctx context.Context, file *client.LocalFile, modTime 
 ) (client.Object, bool, error) {
 	options := client.PutOptions{ContentType: detectContentType(name.Key, file), ModTime: modTime, OnProgress: onProgress}
 	object, isUnchanged, err := b.uploadContent(ctx, name, stored, file, file.Info.Size(), options)
-	if err == nil && errors.Is(file.CheckUnmodified(), client.ErrModified) {
+	if err == nil && !b.options.IsDryRun && errors.Is(file.CheckUnmodified(), client.ErrModified) {
 		err = fmt.Errorf("%s was modified after it was read; %v has the complete earlier version", file.Info.Name(), name)
 	}
 	return object, isUnchanged, err
@@ -116,21 +120,32 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 			return object, false, ExplainConflict(newConflictError("%v exists with different content", name))
 		}
 		options.Overwrite = b.options.Overwrite
-		object, err = b.archive.PutObject(ctx, name, content, size, options)
+		object, err = b.putObject(ctx, name, content, size, options)
 		return object, false, ExplainConflict(err)
 	}
 	if object = stored; !b.options.Resend {
-		isUnchanged, err = b.archive.Confirm(ctx, stored.SHA256)
+		isUnchanged, err = b.archive.ConfirmObject(ctx, stored)
 	}
 	if err == nil && !isUnchanged {
 		// Without Overwrite, the object keeps its metadata.
-		object, err = b.archive.PutObject(ctx, name, content, size, options)
+		object, err = b.putObject(ctx, name, content, size, options)
 	}
 	hasAttributes := object.ContentType == options.ContentType && (options.ModTime.IsZero() || object.ModTime.Equal(options.ModTime))
 	if err != nil || hasAttributes || !b.options.Overwrite {
 		return object, isUnchanged, err
 	}
 	object.ContentType, object.ModTime = options.ContentType, options.ModTime
-	object, err = b.archive.UpdateObject(ctx, object)
+	if !b.options.IsDryRun {
+		object, err = b.archive.UpdateObject(ctx, object)
+	}
 	return object, false, err
+}
+
+// putObject stores content. In a dry run, it only describes the object that it would store.
+func (b *Batch) putObject(ctx context.Context, name client.Name, content io.ReaderAt, size int64, options client.PutOptions) (client.Object, error) {
+	if b.options.IsDryRun {
+		object := client.Object{Name: name, File: client.File{SHA256: options.SHA256, Size: size}, ContentType: options.ContentType, ModTime: options.ModTime}
+		return object, names.Name(name).Validate()
+	}
+	return b.archive.PutObject(ctx, name, content, size, options)
 }

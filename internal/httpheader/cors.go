@@ -1,0 +1,22 @@
+package httpheader
+
+import "net/http"
+
+// Header values that all responses share. They are never modified.
+var (
+	wildcardValue        = []string{"*"}
+	readMethodsValue     = []string{"GET, HEAD"}
+	preflightMaxAgeValue = []string{"86400"}
+)
+
+// AllowCrossOriginRead lets a script of any origin read a response and its headers. The values do not depend on the
+// request's Origin, so a shared cache needs no Vary.
+func AllowCrossOriginRead(header http.Header) {
+	header["Access-Control-Allow-Origin"], header["Access-Control-Expose-Headers"] = wildcardValue, wildcardValue
+}
+
+// SetPreflightHeaders allows reads with any request header except Authorization, which the wildcard does not cover.
+func SetPreflightHeaders(header http.Header) {
+	header["Access-Control-Allow-Methods"], header["Access-Control-Allow-Headers"] = readMethodsValue, wildcardValue
+	header["Access-Control-Max-Age"] = preflightMaxAgeValue
+}
