@@ -14,7 +14,7 @@ on a shared 32-vCPU machine at a load average near 50. Only the chosen options w
 
 A scan reads every bucket record, deleted ones too, which would matter at tens of thousands of buckets. Deleting a public bucket and creating it
 again within 2 s would have inherited the old snapshot, so such a creation waits too. A gateway that was paused during the close answered 403 to
-its first request afterwards.
+its first request afterwards. With each of three coordinators paused in turn, no read failed, and the slowest took 0.48 s (0.47 s with a token).
 
 Gateway CPU time for a cached 4 KiB read by name, in µs, from three alternating rounds of 1.5 s on 32 connections. Rates varied from 29,000 to
 65,000 a second with the other jobs, so they show nothing, and a difference of a few percent would be invisible here.
