@@ -103,3 +103,26 @@ func TestProbeFindsFailingDiskAndDeletedFiles(t *testing.T) {
 		f.expectTrue(!f.probeServing(), "a store without its directory is serving")
 	})
 }
+
+func TestIdleStoreUsesDiskOnlyForRareScrubs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, file := newRunningFixture(t), makeFile(1, 1, 100)
+		f.storeFiles(file)
+		time.Sleep(time.Hour)
+		f.damageFile(file, 0)
+		var operationCount atomic.Int64
+		f.disk.setIntercept(func(operation string) error {
+			if operation == "read" || operation == "write" || operation == "sync" {
+				operationCount.Add(1)
+			}
+			return nil
+		})
+		for range time.Hour / syncProbeInterval {
+			time.Sleep(syncProbeInterval)
+			f.expectTrue(f.probeServing(), "an idle store is not serving")
+		}
+		f.expectTrue(operationCount.Load() == 0, "an idle hour had %d reads, writes and syncs", operationCount.Load())
+		time.Sleep(idleScrubPause)
+		f.expectInventory()
+	})
+}

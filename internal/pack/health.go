@@ -22,6 +22,8 @@ const (
 	minProbeInterval = 2 * time.Second
 	// syncProbeInterval is the time between the probes of a healthy disk that also write and sync.
 	syncProbeInterval = 30 * time.Second
+	// idleTimeout is the time without a request after which probes stop writing, so that the disk can spin down.
+	idleTimeout = 2 * time.Minute
 
 	probeFileName   = "probe"
 	reserveFileName = "reserve"
@@ -45,6 +47,10 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 		UsedBytes:        s.usedBytes.Load(),
 		InventoryVersion: s.inventoryVersion.Load(),
 	}
+}
+
+func (s *Store) isIdle() bool {
+	return time.Since(s.openTime)-time.Duration(s.lastRequestTime.Load()) >= idleTimeout
 }
 
 func (s *Store) isNearQuota() bool {
@@ -74,10 +80,11 @@ func (s *Store) checkFreeBytes(size int64) error {
 		return nil
 	}
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
-	if err == nil && freeBytes < size+s.keptFreeBytes {
-		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, s.keptFreeBytes)
+	keptFreeBytes := s.keptFreeBytes.Load()
+	if err == nil && freeBytes < size+keptFreeBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, keptFreeBytes)
 	}
-	if err == nil && freeBytes >= size+s.keptFreeBytes+minUncheckedFreeBytes {
+	if err == nil && freeBytes >= size+keptFreeBytes+minUncheckedFreeBytes {
 		s.uncheckedBytes.Store(maxUncheckedBytes)
 	}
 	return nil
@@ -124,9 +131,15 @@ func (s *Store) runProbes(ctx context.Context) {
 		if wasReplaced = isReplaced; err != nil {
 			continue
 		}
-		if s.hasRecentError.Swap(false) || s.isFailing.Load() || probeTime.After(syncTime) {
+		if isSuspect := s.hasRecentError.Swap(false) || s.isFailing.Load(); isSuspect || probeTime.After(syncTime) {
 			syncTime = probeTime.Add(syncProbeInterval)
-			s.setFailing(s.probeDisk())
+			if isSuspect || !s.isIdle() {
+				err = s.probeDisk()
+			}
+			if err == nil {
+				err = s.findDeletedPacks()
+			}
+			s.setFailing(err)
 		}
 		s.updateFreeSpace()
 		isNearQuota := s.isNearQuota()
@@ -161,7 +174,7 @@ func (s *Store) openProbeFile() error {
 	return err
 }
 
-// probeDisk writes, syncs and reads one slot, and looks for deleted packs. A full disk is not a failing one.
+// probeDisk writes, syncs and reads one slot. A full disk is not a failing one.
 func (s *Store) probeDisk() (err error) {
 	if s.probeFile.Load() == nil {
 		err = s.openProbeFile()
@@ -170,9 +183,14 @@ func (s *Store) probeDisk() (err error) {
 		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
 		err = errors.Join(writeAt(file, buffer, 0), file.Sync(), readPadded(file, buffer, 0))
 	}
-	if err != nil && !IsDiskFull(err) {
-		return err
+	if IsDiskFull(err) {
+		return nil
 	}
+	return err
+}
+
+// findDeletedPacks reads only the directory, which the operating system caches.
+func (s *Store) findDeletedPacks() error {
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err != nil {
 		return err
@@ -190,7 +208,7 @@ func (s *Store) probeDisk() (err error) {
 // updateFreeSpace also recreates the reserve file once there is room for it.
 func (s *Store) updateFreeSpace() {
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
-	isLow := err == nil && freeBytes < s.keptFreeBytes+minAcceptingBytes
+	isLow := err == nil && freeBytes < s.keptFreeBytes.Load()+minAcceptingBytes
 	if !isLow && !s.hasReserve.Load() {
 		isLow = IsDiskFull(s.createReserve())
 	}

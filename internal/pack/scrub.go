@@ -20,6 +20,8 @@ const (
 	// The pause between passes is scrubPauseFactor times a pass's duration, and at least minScrubPause.
 	minScrubPause    = 5 * time.Minute
 	scrubPauseFactor = 10
+	// While the store is idle, a shorter pause is extended to idleScrubPause, so that the disk can spin down.
+	idleScrubPause = 12 * time.Hour
 )
 
 // scrubber verifies every copy and index, at a bounded rate.
@@ -29,7 +31,12 @@ type scrubber struct {
 }
 
 func (s *Store) runScrubber(ctx context.Context) {
+	var idleDueTime time.Time
 	for pause := minScrubDelay + rand.N(maxScrubDelay-minScrubDelay); syncutil.Sleep(ctx, pause); {
+		if s.isIdle() && time.Now().Before(idleDueTime) {
+			pause = idleTimeout / 2
+			continue
+		}
 		start, packs, pass := time.Now(), s.listPacks(), &scrubber{}
 		// A pass can outlast the process, so a fixed order would never reach the last volumes.
 		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
@@ -39,6 +46,7 @@ func (s *Store) runScrubber(ctx context.Context) {
 			}
 		}
 		pause = max(minScrubPause, scrubPauseFactor*time.Since(start))
+		idleDueTime = time.Now().Add(idleScrubPause)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -42,7 +43,7 @@ type Options struct {
 type Store struct {
 	directory     string
 	quotaBytes    atomic.Int64
-	keptFreeBytes int64
+	keptFreeBytes atomic.Int64
 	fileSystem    *monitor
 	handles       handleCache
 	logger        *slog.Logger
@@ -62,6 +63,10 @@ type Store struct {
 	maintenanceWakeup chan struct{}
 	probeWakeup       chan struct{}
 	replaced          chan struct{}
+
+	// lastRequestTime is the time from openTime to the last request that could use the disk, in nanoseconds.
+	lastRequestTime atomic.Int64
+	openTime        time.Time
 
 	unloadedPackCount atomic.Int64
 	loaded            chan struct{}
@@ -108,9 +113,10 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 		loaded:            make(chan struct{}),
 		probeWakeup:       make(chan struct{}, 1),
 		replaced:          make(chan struct{}, 1),
-		keptFreeBytes:     max(options.KeptFreeBytes, minKeptFreeBytes),
+		openTime:          time.Now(),
 	}
 	s.SetQuota(options.QuotaBytes)
+	s.SetKeptFreeBytes(options.KeptFreeBytes)
 	s.handles.fileSystem = s.fileSystem
 	if err := s.findPacks(); err != nil {
 		s.closeFiles()
@@ -145,6 +151,7 @@ func (s *Store) beginRequest() error {
 		s.closeMu.RUnlock()
 		return link.Errorf(link.CodeUnavailable, "the store is closed")
 	}
+	s.lastRequestTime.Store(int64(time.Since(s.openTime)))
 	return nil
 }
 

@@ -43,6 +43,12 @@ func (s *Store) ListUsage() (volumes []VolumeUsage) {
 // SetQuota replaces Options.QuotaBytes. A quota below the current use refuses appends and removes nothing.
 func (s *Store) SetQuota(quotaBytes int64) { s.quotaBytes.Store(quotaBytes) }
 
+// SetKeptFreeBytes replaces Options.KeptFreeBytes. With less free space, the store refuses appends and removes nothing.
+func (s *Store) SetKeptFreeBytes(keptFreeBytes int64) {
+	s.keptFreeBytes.Store(max(keptFreeBytes, minKeptFreeBytes))
+	s.uncheckedBytes.Store(0)
+}
+
 // isStoreFile reports whether a store creates files with this name in its pack directory.
 func isStoreFile(name string) bool {
 	volumeText, _, _ := strings.Cut(name, ".")
