@@ -2,7 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 OLD_RELEASE ?= e21b538
 
-.PHONY: build demo test test-race check check-planted-bugs check-upgrade lint generate release clean
+.PHONY: build demo test test-race test-windows check check-planted-bugs check-upgrade lint generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -18,6 +18,10 @@ test:
 test-race:
 	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
 	$(GO) test -timeout 10m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds 15
+
+# The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
+test-windows:
+	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/pack ./internal/fsutil ./internal/link/...
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
 check: build

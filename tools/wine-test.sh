@@ -1,0 +1,33 @@
+#!/bin/sh
+# Runs "go test" for Windows under Wine, from the repository's root, in a temporary prefix. The arguments are those of "go test".
+# Debian's packages: wine, wine64 and, for Wine 8.0, binutils-mingw-w64-x86-64.
+set -eu
+
+WINEPREFIX=$(mktemp -d)
+export WINEPREFIX WINEDEBUG=-all
+trap 'wineserver --wait; rm -rf "$WINEPREFIX"' EXIT
+wine wineboot --init
+
+# The Go runtime needs ProcessPrng, which Wine 8.0 lacks. SystemFunction036 (RtlGenRandom) takes the same arguments.
+library="$WINEPREFIX/drive_c/windows/system32/bcryptprimitives.dll"
+if [ ! -e "$library" ]; then
+  printf 'EXPORTS\nProcessPrng = advapi32.SystemFunction036\n' >"$WINEPREFIX/exports.def"
+  x86_64-w64-mingw32-as -o "$WINEPREFIX/empty.o" /dev/null
+  x86_64-w64-mingw32-ld --shared --entry 0 -o "$library" "$WINEPREFIX/empty.o" "$WINEPREFIX/exports.def"
+fi
+
+# os.RemoveAll, which removes the tests' directories, deletes with POSIX semantics, which Wine 8.0 lacks too.
+# An added source file selects Go's method for file systems without them.
+cat >"$WINEPREFIX/wine.go" <<'END'
+package fsutil
+
+import _ "unsafe"
+
+//go:linkname usesDeleteFallback internal/syscall/windows.TestDeleteatFallback
+var usesDeleteFallback bool
+
+func init() { usesDeleteFallback = true }
+END
+printf '{"Replace": {"internal/fsutil/wine.go": "%s/wine.go"}}' "$WINEPREFIX" >"$WINEPREFIX/overlay.json"
+
+CGO_ENABLED=0 GOOS=windows GOARCH=amd64 "${GO:-go}" test -exec wine -overlay "$WINEPREFIX/overlay.json" -ldflags=-checklinkname=0 "$@"
