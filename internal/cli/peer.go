@@ -24,13 +24,23 @@ const localTimeZone = "local"
 
 // limitFlags are the settings that can change while a peer runs.
 type limitFlags struct {
-	quota  cliutil.ByteSize
-	uplink cliutil.ByteRate
+	quota            cliutil.ByteSize
+	uplink           cliutil.ByteRate
+	monthlyTraffic   cliutil.ByteSize
+	quietHours       peer.QuietHours
+	freeSpaceReserve cliutil.ByteSize
+	fallbackGateway  string
 }
 
 func (f *limitFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(cliutil.RequireUnit(&f.quota), "quota", "most disk space to use; 0 is unlimited (default: as stored, at first 50GB)")
 	command.Flags().Var(cliutil.RequireUnit(&f.uplink), "uplink", "most upload bandwidth to use, such as 20Mbit/s; 0 is unlimited (default: as stored, at first 0)")
+	command.Flags().Var(cliutil.RequireUnit(&f.monthlyTraffic), "monthly-traffic",
+		"most bytes to send and receive in any 31 days, from 50GB; 0 is unlimited (default: as stored, at first 0)")
+	command.Flags().Var(&f.quietHours, "quiet-hours", "local times at which the peer is offline, such as 18:00-23:00 (default: as stored, at first none)")
+	command.Flags().Var(cliutil.RequireUnit(&f.freeSpaceReserve), "free-space-reserve",
+		"disk space to leave free; 0 is 5% of the disk, at most 2GB (default: as stored, at first 0)")
+	command.Flags().StringVar(&f.fallbackGateway, "fallback-gateway", "", "link host:port to dial when no known gateway answers (default: as stored, at first '')")
 }
 
 // getChange returns the limits whose flags were given.
@@ -44,7 +54,26 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 	if command.Flags().Changed("uplink") {
 		change.UplinkBytesPerSecond = new(int64(f.uplink))
 	}
-	return change, nil
+	if command.Flags().Changed("monthly-traffic") {
+		change.MonthlyTrafficBytes = new(int64(f.monthlyTraffic))
+	}
+	if command.Flags().Changed("quiet-hours") {
+		change.QuietHours = &f.quietHours
+	}
+	if command.Flags().Changed("free-space-reserve") {
+		change.FreeSpaceReserveBytes = new(int64(f.freeSpaceReserve))
+	}
+	if command.Flags().Changed("fallback-gateway") {
+		change.FallbackGateway = &f.fallbackGateway
+	}
+	if f.fallbackGateway != "" {
+		if err := checkDialAddresses("--fallback-gateway", f.fallbackGateway); err != nil {
+			return change, err
+		}
+	}
+	var settings peer.Settings
+	change.Apply(&settings)
+	return change, cliutil.WithExitCode(cliutil.ExitUsage, settings.Validate())
 }
 
 type peerFlags struct {

@@ -44,11 +44,11 @@ func newPeerSetCommand() *cobra.Command {
 	var limits limitFlags
 	command := &cobra.Command{
 		Use:   "set",
-		Short: "Change the quota or the uplink limit, also while the peer runs",
-		Long:  "Change the quota or the uplink limit. Below the current use, a quota makes the peer release volumes until it fits.",
+		Short: "Change the peer's limits, also while the peer runs",
+		Long:  "Change the peer's limits. Below the current use, a quota makes the peer release volumes until it fits.",
 	}
 	limits.addFlags(command)
-	command.MarkFlagsOneRequired("quota", "uplink")
+	command.MarkFlagsOneRequired("quota", "uplink", "monthly-traffic", "quiet-hours", "free-space-reserve", "fallback-gateway")
 	return addPeerDirectory(command, func(directory string) error {
 		change, err := limits.getChange(command)
 		if err != nil {
@@ -73,8 +73,16 @@ func formatPeerStatus(status peer.Status) string {
 		state = "stopped"
 	case !status.Serving:
 		state = "running, but the disk is stalled or failing"
+	case status.Restriction == peer.RestrictionQuietHours:
+		state = "running, but offline for the quiet hours"
+	case status.Restriction == peer.RestrictionOffline:
+		state = "running, but offline until the traffic budget recovers"
 	case len(status.ConnectedGateways) == 0:
 		state = "running, but not connected to a gateway"
+	case status.Restriction == peer.RestrictionReadOnly:
+		state = "running, but slowed by the traffic cap and taking no new copies"
+	case status.Restriction == peer.RestrictionPaced:
+		state = "running, but slowed by the traffic cap"
 	}
 	if status.QuotaBytes > 0 {
 		quota = cliutil.FormatBytes(status.QuotaBytes)
@@ -88,7 +96,19 @@ func formatPeerStatus(status peer.Status) string {
 		printRow("Files", humanize.Comma(status.FileCount))
 	}
 	printRow("Used", cliutil.FormatBytes(status.UsedBytes)+" of "+quota)
+	if status.FreeSpaceReserveBytes > 0 {
+		printRow("Reserve", cliutil.FormatBytes(status.FreeSpaceReserveBytes)+" of free space")
+	}
 	printRow("Uplink", formatUplink(status))
+	if status.Running {
+		printRow("Traffic", cliutil.FormatBytes(status.SentBytes)+" sent and "+cliutil.FormatBytes(status.ReceivedBytes)+" received since the start")
+	}
+	if status.MonthlyTrafficBytes > 0 {
+		printRow("Cap", cliutil.FormatBytes(status.MonthlyTrafficBytes)+" a month; "+cliutil.FormatBytes(status.TrafficBudgetBytes)+" of the daily budget left")
+	}
+	if periods := status.QuietHours.String(); periods != "" {
+		printRow("Quiet", periods)
+	}
 	switch {
 	case status.Leaving:
 		printRow("Leaving", formatRelease(status))
@@ -130,9 +150,10 @@ func formatRelease(status peer.Status) string {
 func newPeerLeaveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "leave",
-		Short: "Hand the peer's copies over, delete them, and stop the peer",
-		Long: `Leave the archive. Each copy is deleted once enough other peers have proven that they have it. The peer then
-deletes its own files and stops. If the peer is not running, this command runs it.
+		Short: "Delete the peer's copies once other peers have enough, and stop the peer",
+		Long: `Leave the archive. Each copy is deleted once enough other peers have proven that they have it. A new copy is
+made only for a file that would otherwise have too few. The peer then deletes its own files and stops.
+If the peer is not running, this command runs it.
 
 Interrupting the command loses no progress: the peer continues whenever it runs. --cancel makes it stay.`,
 	}

@@ -77,6 +77,7 @@ func (f *serviceFlags) newService(program service.Interface, directory string) (
 		Arguments: []string{"peer", "--data-directory", directory},
 		Option: service.KeyValue{
 			"UserService": !f.isSystem, "SystemdScript": systemdUnit, "RunAtLoad": true, "OnFailure": "restart", "OnFailureDelayDuration": "30s",
+			"LaunchdConfig": formatLaunchdTemplate(directory),
 		},
 	}
 	switch {

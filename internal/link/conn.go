@@ -41,6 +41,8 @@ type Options struct {
 	IdleTimeout time.Duration
 	// Uplink limits the rate of sending; nil is unlimited.
 	Uplink *Uplink
+	// Traffic, if set, counts the bytes of a connection that Dial opens.
+	Traffic *TrafficCounter
 	// SendDelay holds every write for this long after the handshake, to test with a wide-area round trip.
 	SendDelay time.Duration
 	// OnOpen, if set, is called before the first frame is read. It must not block.

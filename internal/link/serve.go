@@ -74,6 +74,7 @@ func connect(ctx context.Context, address string, config *tls.Config, options Op
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 	}
 	transport := newTransport(socket)
+	transport.traffic = options.Traffic
 	stream := tls.Client(transport, config)
 	if err := performHandshake(ctx, stream); err != nil {
 		_ = socket.Close()

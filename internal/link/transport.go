@@ -54,6 +54,7 @@ type transport struct {
 	lastReceive, lastSend atomic.Int64
 	reader                bufferedReader
 	writer                nonblockingWriter
+	traffic               *TrafficCounter // may be nil
 	// nextReceive, if set, is closed and cleared when bytes are received.
 	nextReceive atomic.Pointer[chan struct{}]
 	// beforeReceive, if set, is called before each read that may wait.
@@ -89,13 +90,16 @@ func (t *transport) discardUnsent() {
 
 func (t *transport) Read(p []byte) (int, error) {
 	if t.reader.hasUnread() {
-		return t.reader.Read(p)
+		n, err := t.reader.Read(p)
+		t.traffic.countReceived(n)
+		return n, err
 	}
 	if t.beforeReceive != nil {
 		t.beforeReceive()
 	}
 	n, err := t.reader.Read(p)
 	if n > 0 {
+		t.traffic.countReceived(n)
 		t.lastReceive.Store(readClock())
 		if t.nextReceive.Load() != nil {
 			close(*t.nextReceive.Swap(nil))
@@ -105,6 +109,7 @@ func (t *transport) Read(p []byte) (int, error) {
 }
 
 func (t *transport) Write(p []byte) (int, error) {
+	t.traffic.countSent(len(p))
 	if !t.isBatching {
 		return t.writer.Write(p)
 	}

@@ -154,7 +154,7 @@ func (d *daemon) changeSettings(change Change) error {
 	if err := d.adoptSettings(settings); err != nil {
 		return err
 	}
-	if settings.QuotaBytes != previous.QuotaBytes || settings.UplinkBytesPerSecond != previous.UplinkBytesPerSecond {
+	if settings.QuotaBytes != previous.QuotaBytes || settings.getSustainedUplink() != previous.getSustainedUplink() {
 		syncutil.Notify(d.specWakeup)
 	}
 	return nil
@@ -190,6 +190,11 @@ func callControl(ctx context.Context, directory string, change Change) (Status, 
 	}
 	if response.Error != "" {
 		return Status{}, errors.New(response.Error)
+	}
+	expected := response.Status.Settings
+	change.QuotaBytes = nil // The status has the quota that the disk allows.
+	if change.Apply(&expected); expected != response.Status.Settings {
+		return Status{}, errors.New("the running peer did not apply every setting; if it is an earlier release, restart it and repeat the command")
 	}
 	return response.Status, nil
 }

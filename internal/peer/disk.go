@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
-// A peer leaves 1/freeSpaceDivisor of its disk, at most maxKeptFreeBytes, to the computer's other programs.
+// By default, a peer leaves 1/freeSpaceDivisor of its disk, at most maxKeptFreeBytes, to the computer's other programs.
 const (
 	freeSpaceDivisor = 20
 	maxKeptFreeBytes = 2e9
@@ -41,6 +42,18 @@ func checkQuota(quotaBytes, diskBytes int64) error {
 			humanize.Bytes(uint64(quotaBytes)), humanize.Bytes(uint64(diskBytes)), diskBytes)
 	}
 	return nil
+}
+
+func checkReserve(reserveBytes, diskBytes int64) error {
+	if diskBytes > 0 && reserveBytes >= diskBytes {
+		return fmt.Errorf("free-space reserve is %s; expected less than the size of the disk, %s",
+			humanize.Bytes(uint64(reserveBytes)), humanize.Bytes(uint64(diskBytes)))
+	}
+	return nil
+}
+
+func (d *daemon) getReserveBytes(settings *Settings) int64 {
+	return cmp.Or(settings.FreeSpaceReserveBytes, d.defaultReserveBytes)
 }
 
 // watchDirectory stops the daemon when its path leads to other files with the same identity, as after a drive was

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	identityFileName    = "identity.json"
+	// IdentityFileName is the file that a data directory has from enrolment until the peer has left.
+	IdentityFileName    = "identity.json"
 	identityFileVersion = 1
 )
 
@@ -58,7 +59,7 @@ func parseEnrollment(data []byte) (*enrollment, error) {
 }
 
 func readEnrollment(directory string) (*enrollment, error) {
-	path := filepath.Join(directory, identityFileName)
+	path := filepath.Join(directory, IdentityFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newNotEnrolledError(directory)
@@ -77,7 +78,7 @@ func (e *enrollment) newTLSConfig() *tls.Config {
 }
 
 func (e *enrollment) save(directory string) error {
-	return fsutil.WriteJSONAtomic(filepath.Join(directory, identityFileName), e)
+	return fsutil.WriteJSONAtomic(filepath.Join(directory, IdentityFileName), e)
 }
 
 // requestCertificate obtains a certificate for e's key. A renewal has no invitation.

@@ -103,6 +103,9 @@ func (d *daemon) admitAppend(volumeID uint64) error {
 	if d.settings.Load().Leaving {
 		return link.Errorf(link.CodeFull, "peer is leaving and takes no copy of volume %016x", volumeID)
 	}
+	if d.getRestriction() >= restrictionReadOnly {
+		return link.Errorf(link.CodeFull, "peer is at its traffic limit and takes no copy of volume %016x", volumeID)
+	}
 	return nil
 }
 

@@ -62,7 +62,7 @@ func (d *daemon) maintainLinks(ctx context.Context, invitation *identity.Invitat
 		gateways:          map[string]*gateway{},
 		fallbackAddresses: stored.InvitationAddresses,
 		heartbeatInterval: defaultHeartbeatInterval,
-		changed:           make(chan struct{}, 1),
+		changed:           d.linkWakeup,
 	}
 	if invitation != nil {
 		m.fallbackAddresses = slices.Concat(invitation.GatewayAddresses, m.fallbackAddresses)
@@ -170,9 +170,18 @@ func (m *linkManager) scheduleRetry(g *gateway, cause error) {
 	*g = gateway{failureCount: g.failureCount, retryTime: backoffStart.Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
 }
 
-// updateLinks walks the gateways in order of preference until homeLinkCount are linked, and closes the other links.
+// updateLinks opens the links that the peer needs, which are none while it is restricted to be offline, and closes the rest.
 func (m *linkManager) updateLinks(ctx context.Context) {
 	m.wakeTime = time.Time{}
+	if m.daemon.getRestriction() < restrictionOffline {
+		m.closeOtherLinks(m.connectPreferred(ctx))
+	} else if m.closeOtherLinks(nil); len(m.gateways) == 0 {
+		m.dataLinks.closeLinks()
+	}
+}
+
+// connectPreferred walks the gateways in order of preference until homeLinkCount are linked. It returns those visited.
+func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 	stored := m.daemon.enrollment.Load()
 	isNeeded, count := map[string]bool{}, 0
 	visit := func(addresses []string, limit int) {
@@ -192,8 +201,14 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 			visit([]string{address}, 1)
 		}
 	}
+	if address := m.daemon.settings.Load().FallbackGateway; address != "" {
+		visit([]string{address}, 1)
+	}
 	visit(m.fallbackAddresses, 1)
+	return isNeeded
+}
 
+func (m *linkManager) closeOtherLinks(isNeeded map[string]bool) {
 	for address, g := range m.gateways {
 		if isNeeded[address] {
 			continue

@@ -1,7 +1,7 @@
 // Package peer is the daemon on a volunteer's computer. It stores encrypted copies in a pack.Store, and serves them
 // over outbound links to two gateways.
 //
-// No decision depends on the wall clock. Pings and reconnection never wait for the disk.
+// Only the quiet hours and the traffic budget depend on the wall clock. Pings and reconnection never wait for the disk.
 package peer
 
 import (
@@ -58,7 +58,10 @@ type daemon struct {
 	sendDelay     time.Duration
 	startTime     time.Time
 	releaser      releaser
+	traffic       trafficLimiter
 	stop          context.CancelCauseFunc
+	// defaultReserveBytes applies while Settings.FreeSpaceReserveBytes is 0.
+	defaultReserveBytes int64
 
 	// enrollment is replaced, never modified, with enrollmentMutex held. A signal on saveWakeup has it written to disk.
 	enrollment      atomic.Pointer[enrollment]
@@ -69,6 +72,8 @@ type daemon struct {
 	settingsMutex    sync.Mutex
 	specWakeup       chan struct{}
 	uplinkSaveWakeup chan struct{}
+	// linkWakeup is signalled when a session, the restriction or the fallback gateway changes.
+	linkWakeup chan struct{}
 	// activityWakeup is signalled by requests that allocate buffers.
 	activityWakeup  chan struct{}
 	linkedAddresses atomic.Pointer[[]string]
@@ -105,6 +110,8 @@ func runDaemon(ctx context.Context, config Config) error {
 		specWakeup:       make(chan struct{}, 1),
 		uplinkSaveWakeup: make(chan struct{}, 1),
 		activityWakeup:   make(chan struct{}, 1),
+		linkWakeup:       make(chan struct{}, 1),
+		traffic:          trafficLimiter{checkWakeup: make(chan struct{}, 1), saveWakeup: make(chan struct{}, 1)},
 	}
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
 		return err
@@ -144,7 +151,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if settings.Leaving && !hasFile(d.directory, identityFileName) && pack.MeasureBytes(d.directory) == 0 {
+	if settings.Leaving && !hasFile(d.directory, IdentityFileName) && pack.MeasureBytes(d.directory) == 0 {
 		return errLeft
 	}
 	d.uplink.Store(link.NewUplink(0))
@@ -170,7 +177,16 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	} else if err != nil {
 		d.logger.Warn("the quota is reduced to the disk's size", "reason", err)
 	}
-	options := pack.Options{QuotaBytes: settings.QuotaBytes, KeptFreeBytes: min(diskBytes/freeSpaceDivisor, maxKeptFreeBytes), Logger: d.logger}
+	if err := checkReserve(settings.FreeSpaceReserveBytes, d.diskBytes); err != nil && config.EnrollOnly {
+		return err
+	} else if err != nil {
+		d.logger.Warn("the peer takes no copies", "reason", err)
+	}
+	if d.traffic.budget, err = loadBudget(d.directory, settings.MonthlyTrafficBytes, time.Now()); err != nil {
+		d.logger.Warn("the traffic budget file is unusable, so most of the daily budget counts as spent", "error", err)
+	}
+	d.defaultReserveBytes = min(diskBytes/freeSpaceDivisor, maxKeptFreeBytes)
+	options := pack.Options{QuotaBytes: settings.QuotaBytes, KeptFreeBytes: d.getReserveBytes(&settings), Logger: d.logger}
 	if d.store, err = pack.Open(d.directory, options); err != nil {
 		return err
 	}
@@ -194,6 +210,10 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	serveCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	d.stop = stop
+	linksClosed := make(chan struct{})
+	defer close(linksClosed)
+	workers.Go(func() { d.saveBudgetChanges(linksClosed) })
+	workers.Go(func() { d.enforceTrafficLimits(serveCtx) })
 	workers.Go(func() { d.saveEnrollmentChanges(serveCtx) })
 	workers.Go(func() {
 		select {
@@ -221,7 +241,7 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	return err
 }
 
-// adoptSettings saves settings, and makes them those of the store and the release.
+// adoptSettings saves settings, and makes them those of the links, the store and the release.
 func (d *daemon) adoptSettings(settings Settings) error {
 	if settings.Leaving && settings.LeaveStartBytes == 0 {
 		for _, volume := range d.store.ListUsage() {
@@ -232,7 +252,10 @@ func (d *daemon) adoptSettings(settings Settings) error {
 		return err
 	}
 	d.settings.Store(&settings)
-	d.uplink.Load().SetLimit(settings.UplinkBytesPerSecond)
+	d.updateRestriction(time.Now())
+	syncutil.Notify(d.traffic.checkWakeup)
+	syncutil.Notify(d.linkWakeup)
+	d.store.SetKeptFreeBytes(d.getReserveBytes(&settings))
 	d.store.SetQuota(settings.QuotaBytes)
 	d.resetRelease()
 	return nil
@@ -243,7 +266,7 @@ func (d *daemon) getSpec() *wire.PeerSpec {
 	status := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes)
 	return &wire.PeerSpec{
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
-		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.UplinkBytesPerSecond,
+		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(),
 	}
 }
 

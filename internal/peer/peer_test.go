@@ -109,7 +109,7 @@ func TestCertificateIsRenewedAndSaved(t *testing.T) {
 	stop := startPeer(t, directory, invitation)
 	c.waitForLinks(c.addresses...)
 	stop()
-	path := filepath.Join(directory, identityFileName)
+	path := filepath.Join(directory, IdentityFileName)
 	original, err := os.ReadFile(path)
 	testutil.RequireNoError(t, err)
 	c.needsRenewal.Store(true)

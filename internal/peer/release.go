@@ -68,7 +68,7 @@ func (d *daemon) resetRelease() {
 func (d *daemon) getHealth() *wire.PeerHealth {
 	health := d.store.GetHealth()
 	health.Releasing = d.releaser.isActive.Load()
-	health.Accepting = health.Accepting && !health.Releasing
+	health.Accepting = health.Accepting && !health.Releasing && d.getRestriction() < restrictionReadOnly
 	health.MeasuredUplinkBytesPerSecond = d.getUsableUplink()
 	return health
 }

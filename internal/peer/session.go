@@ -37,7 +37,7 @@ func (s *session) run(ctx context.Context) error {
 	d := s.daemon
 	idleTimer := time.NewTimer(0)
 	defer idleTimer.Stop()
-	mux := d.newMux()
+	mux, initialInterval := d.newMux(), s.heartbeatInterval.Load()
 	wire.DialGateway.Handle(mux, s.dataLinks.handleDial)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
@@ -57,8 +57,11 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.gatewayAddresses.CompareAndSwap(nil, &hello.GatewayAddresses) // A ping may already have sent a newer list.
-	s.applySettings(nil, hello.HeartbeatIntervalMs)
+	// A ping may already have sent a newer list or interval.
+	s.gatewayAddresses.CompareAndSwap(nil, &hello.GatewayAddresses)
+	if interval := hello.HeartbeatIntervalMs * int64(time.Millisecond); interval > 0 {
+		s.heartbeatInterval.CompareAndSwap(initialInterval, interval)
+	}
 	s.isLinked.Store(true)
 	syncutil.Notify(s.changed)
 	d.logger.Info("linked to gateway", "gateway", s.address)
@@ -75,6 +78,7 @@ func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*
 		MaxConcurrentRequests: maxRequestsPerLink,
 		MaxRequestBytes:       maxRequestBytesPerLink,
 		Uplink:                d.uplink.Load(),
+		Traffic:               &d.traffic.counter,
 		SendDelay:             d.sendDelay,
 		DialSocket:            dialWithoutKeepalive,
 	})

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/pack"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -32,7 +34,14 @@ type Settings struct {
 	// Zero means unlimited.
 	QuotaBytes           int64 `json:"quota_bytes"`
 	UplinkBytesPerSecond int64 `json:"uplink_bytes_per_second"`
-	Leaving              bool  `json:"leaving"`
+	// MonthlyTrafficBytes bounds the bytes sent and received in any 31 days. Zero means unlimited.
+	MonthlyTrafficBytes int64      `json:"monthly_traffic_bytes,omitzero"`
+	QuietHours          QuietHours `json:"quiet_hours,omitzero"`
+	// FreeSpaceReserveBytes is the disk space that appends leave free. Zero selects a default by the disk's size.
+	FreeSpaceReserveBytes int64 `json:"free_space_reserve_bytes,omitzero"`
+	// FallbackGateway, if not empty, is dialed when no known gateway answers.
+	FallbackGateway string `json:"fallback_gateway,omitzero"`
+	Leaving         bool   `json:"leaving"`
 	// LeaveStartBytes is the size of the copies when the leave began.
 	LeaveStartBytes int64 `json:"leave_start_bytes"`
 }
@@ -44,25 +53,47 @@ type settingsFile struct {
 
 // Change modifies the settings whose fields are not nil.
 type Change struct {
-	QuotaBytes           *int64 `json:"quota_bytes,omitempty"`
-	UplinkBytesPerSecond *int64 `json:"uplink_bytes_per_second,omitempty"`
-	Leaving              *bool  `json:"leaving,omitempty"`
+	QuotaBytes            *int64      `json:"quota_bytes,omitempty"`
+	UplinkBytesPerSecond  *int64      `json:"uplink_bytes_per_second,omitempty"`
+	MonthlyTrafficBytes   *int64      `json:"monthly_traffic_bytes,omitempty"`
+	QuietHours            *QuietHours `json:"quiet_hours,omitempty"`
+	FreeSpaceReserveBytes *int64      `json:"free_space_reserve_bytes,omitempty"`
+	FallbackGateway       *string     `json:"fallback_gateway,omitempty"`
+	Leaving               *bool       `json:"leaving,omitempty"`
 }
 
 // Apply writes the change to settings.
 func (c Change) Apply(settings *Settings) {
-	if c.QuotaBytes != nil {
-		settings.QuotaBytes = *c.QuotaBytes
-	}
-	if c.UplinkBytesPerSecond != nil {
-		settings.UplinkBytesPerSecond = *c.UplinkBytesPerSecond
-	}
+	assignIfSet(&settings.QuotaBytes, c.QuotaBytes)
+	assignIfSet(&settings.UplinkBytesPerSecond, c.UplinkBytesPerSecond)
+	assignIfSet(&settings.MonthlyTrafficBytes, c.MonthlyTrafficBytes)
+	assignIfSet(&settings.QuietHours, c.QuietHours)
+	assignIfSet(&settings.FreeSpaceReserveBytes, c.FreeSpaceReserveBytes)
+	assignIfSet(&settings.FallbackGateway, c.FallbackGateway)
 	if c.Leaving != nil && *c.Leaving != settings.Leaving {
 		settings.Leaving, settings.LeaveStartBytes = *c.Leaving, 0
 	}
 }
 
-func (s *Settings) validate() error {
+func assignIfSet[T any](destination, value *T) {
+	if value != nil {
+		*destination = *value
+	}
+}
+
+// getSustainedUplink returns the bytes per second that placement may count on, or 0 for no limit.
+func (s *Settings) getSustainedUplink() int64 {
+	return selectLowerLimit(s.UplinkBytesPerSecond, computeSustainedRate(s.MonthlyTrafficBytes))
+}
+
+// Validate returns an error if a limit is out of range.
+func (s *Settings) Validate() error {
+	if s.MonthlyTrafficBytes != 0 && s.MonthlyTrafficBytes < minMonthlyTrafficBytes {
+		return fmt.Errorf("monthly traffic is %d bytes; expected at least %s, or 0 for no cap", s.MonthlyTrafficBytes, humanize.Bytes(minMonthlyTrafficBytes))
+	}
+	if s.FreeSpaceReserveBytes < 0 || s.FreeSpaceReserveBytes > wire.MaxDeclaredBytes {
+		return fmt.Errorf("free-space reserve is %d; expected 0 to %d bytes", s.FreeSpaceReserveBytes, int64(wire.MaxDeclaredBytes))
+	}
 	if min(s.QuotaBytes, s.UplinkBytesPerSecond) < 0 || max(s.QuotaBytes, s.UplinkBytesPerSecond) > wire.MaxDeclaredBytes {
 		return fmt.Errorf("quota is %d and uplink is %d; expected 0 to %d bytes", s.QuotaBytes, s.UplinkBytesPerSecond, int64(wire.MaxDeclaredBytes))
 	}
@@ -99,7 +130,7 @@ func loadSettings(directory string) (Settings, error) {
 // save writes nothing if the file is current, so that a peer starts on a full disk.
 func (s *Settings) save(directory string) error {
 	data, err := json.MarshalIndent(settingsFile{settingsFileVersion, *s}, "", "  ")
-	if err = errors.Join(err, s.validate()); err != nil {
+	if err = errors.Join(err, s.Validate()); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, settingsFileName)
@@ -128,7 +159,7 @@ func checkDirectory(directory string, hasInvitation bool) error {
 	switch {
 	case hasFile(directory, settingsFileName):
 		return nil
-	case hasFile(directory, identityFileName):
+	case hasFile(directory, IdentityFileName):
 		_, err := readEnrollment(directory)
 		return err
 	case !hasInvitation:
@@ -153,7 +184,7 @@ func removePeerFiles(directory string) error {
 	if err := pack.Destroy(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{controlFileName, uplinkFileName, identityFileName, settingsFileName} {
+	for _, name := range []string{controlFileName, uplinkFileName, budgetFileName, IdentityFileName, settingsFileName} {
 		leftovers, _ := fs.Glob(os.DirFS(directory), "."+name+".tmp*") // The pattern is valid.
 		for _, name := range append(leftovers, name) {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

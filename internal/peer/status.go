@@ -15,7 +15,7 @@ import (
 
 const controlRetryDelay = 100 * time.Millisecond
 
-// Status describes a peer. A stopped peer has only its identity, settings, UsedBytes and MeasuredUplink.
+// Status describes a peer. A stopped peer has only its identity, settings, UsedBytes, MeasuredUplink and TrafficBudgetBytes.
 type Status struct {
 	Running bool   `json:"running"`
 	PeerID  string `json:"peer_id"`
@@ -28,6 +28,13 @@ type Status struct {
 	FileCount int64 `json:"file_count"`
 	// MeasuredUplink is the capacity of the link, which may exceed the volunteer's limit.
 	MeasuredUplink link.Measurement `json:"measured_uplink"`
+	// SentBytes and ReceivedBytes estimate the traffic since the peer started.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	// TrafficBudgetBytes is what remains of a monthly cap's daily budget.
+	TrafficBudgetBytes int64 `json:"traffic_budget_bytes"`
+	// Restriction is one of the Restriction constants while the cap or the quiet hours restrict the peer.
+	Restriction string `json:"restriction,omitempty"`
 	// Release is set while the peer leaves or exceeds its quota.
 	Release *ReleaseProgress `json:"release,omitempty"`
 }
@@ -58,6 +65,9 @@ func (d *daemon) getStatus() Status {
 	status, health := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes), d.getHealth()
 	status.Running, status.Serving, status.Accepting, status.UsedBytes = true, health.Serving, health.Accepting, health.UsedBytes
 	status.MeasuredUplink = d.uplink.Load().GetMeasurement()
+	budget := d.updateRestriction(time.Now())
+	status.TrafficBudgetBytes, status.Restriction = int64(budget.getRemainingBytes()), d.getRestriction().String()
+	status.SentBytes, status.ReceivedBytes = d.traffic.counter.GetBytes()
 	if addresses := d.linkedAddresses.Load(); addresses != nil {
 		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
 	}
@@ -74,7 +84,9 @@ func (d *daemon) getStatus() Status {
 			progress.RemainingBytes += volume.ExtentBytes
 		}
 	}
-	if len(status.ConnectedGateways) == 0 {
+	if d.getRestriction() >= restrictionOffline {
+		progress.WaitReason = "the peer is offline for its quiet hours or its traffic cap"
+	} else if len(status.ConnectedGateways) == 0 {
 		progress.WaitReason = "no gateway is connected"
 	}
 	if health.Releasing {
@@ -88,6 +100,11 @@ func (d *daemon) getStatus() Status {
 func Control(ctx context.Context, directory string, change Change) (Status, error) {
 	if change.QuotaBytes != nil {
 		if err := checkQuota(*change.QuotaBytes, getDiskBytes(directory)); err != nil {
+			return Status{}, err
+		}
+	}
+	if change.FreeSpaceReserveBytes != nil {
+		if err := checkReserve(*change.FreeSpaceReserveBytes, getDiskBytes(directory)); err != nil {
 			return Status{}, err
 		}
 	}
@@ -119,7 +136,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		return Status{}, err
 	}
 	defer func() { _ = unlock() }()
-	if !hasFile(directory, identityFileName) { // The peer left between the read and the lock.
+	if !hasFile(directory, IdentityFileName) { // The peer left between the read and the lock.
 		removeLockFile(directory, unlock)
 		return Status{}, newNotEnrolledError(directory)
 	}
@@ -130,6 +147,10 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 	}
 	status := newStatus(settings, stored, getDiskBytes(directory))
 	status.UsedBytes, status.MeasuredUplink = pack.MeasureBytes(directory), loadMeasurement(directory)
+	budget, _ := loadBudget(directory, settings.MonthlyTrafficBytes, time.Now()) // A start would use the same substitute.
+	budget.chargeBytes(0, time.Now())
+	budget.setCap(settings.MonthlyTrafficBytes)
+	status.TrafficBudgetBytes = int64(budget.getRemainingBytes())
 	return status, err
 }
 

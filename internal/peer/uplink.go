@@ -34,10 +34,10 @@ func loadMeasurement(directory string) (stored link.Measurement) {
 	return stored
 }
 
-// getUsableUplink returns the measured bytes per second up to the volunteer's limit, or 0 while they are unknown.
+// getUsableUplink returns the measured bytes per second up to the current limit, or 0 while they are unknown.
 func (d *daemon) getUsableUplink() int64 {
 	measured := d.uplink.Load().GetMeasurement().BytesPerSecond
-	if limit := d.settings.Load().UplinkBytesPerSecond; limit > 0 {
+	if limit := d.getSendLimit(); limit > 0 {
 		return min(measured, limit)
 	}
 	return measured
@@ -51,7 +51,7 @@ func (d *daemon) measureUplink(ctx context.Context) {
 	}
 	for syncutil.Sleep(ctx, delay) {
 		switch addresses := d.linkedAddresses.Load(); {
-		case addresses == nil || len(*addresses) == 0:
+		case addresses == nil || len(*addresses) == 0 || d.getRestriction() != restrictionNone:
 			delay = time.Second
 		case d.uplink.Load().MeasureCapacity(ctx):
 			delay, retryDelay = measurementInterval, minMeasurementRetryDelay
