@@ -155,15 +155,17 @@ func (file *location) startRefresh(now time.Time, interval time.Duration) *pendi
 	return pending
 }
 
-// HasNewerHolders implements fetch.File.Source. It does not wait.
-func (file *location) HasNewerHolders() bool {
+// FindSuccessor implements fetch.File.Source. It does not wait.
+func (file *location) FindSuccessor() *fetch.File {
 	pending := file.startRefresh(time.Now(), silentLocationRefreshInterval)
 	select {
 	case <-pending.done:
-		return pending.err == nil && hasNewHolders(pending.result.file, file)
+		if next := pending.result.file; pending.err == nil && hasNewHolders(next, file) && !file.shard.isDeleted(next) {
+			return &next.File
+		}
 	default:
-		return false
 	}
+	return nil
 }
 
 // runLookup asks the catalog, and falls back to an unconfirmed location and then to the peers.

@@ -76,3 +76,21 @@ func TestSilentHoldersOfAStaleLocationCostLittleTime(t *testing.T) {
 		}
 	})
 }
+
+// The catalog first lists one target of a repair and then another, while the only copy's holder is briefly silent.
+func TestRepeatedChangesOfHoldersDoNotFailARead(t *testing.T) {
+	runSimulation(t, 5, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		for _, peer := range c.peers {
+			peer.isPaused.Store(true)
+		}
+		var reader sync.WaitGroup
+		reader.Go(func() { expectRead(t, g, file, nil) })
+		for _, peer := range c.peers[1:] {
+			time.Sleep(700 * time.Millisecond)
+			c.setHolders(file, []uint64{1}, []uint64{peer.id})
+		}
+		c.peers[0].isPaused.Store(false)
+		reader.Wait()
+	})
+}

@@ -41,8 +41,8 @@ type File struct {
 	DamagedHolders atomic.Uint64
 	// IsFromCatalog is false for a location that peers reported.
 	IsFromCatalog bool
-	// Source, if not nil, is polled while every holder is suspect. Newer holders end the fetch with ErrUnavailable.
-	Source interface{ HasNewerHolders() bool }
+	// Source, if not nil, is polled while every holder is suspect. The fetch continues at a successor, which has new holders.
+	Source interface{ FindSuccessor() *File }
 }
 
 // Sink receives a range. Its methods are called on the goroutine of Fetch.
@@ -104,8 +104,7 @@ func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {
 		target.OnCapacity(t.sumCapacity())
 	}
-	err := t.run(ctx)
-	return err
+	return t.run(ctx)
 }
 
 // IsDamaged reports whether a read's error means that the peer's copy is missing or corrupt.

@@ -20,6 +20,8 @@ const (
 	// While a transfer waits for stalled holders, it asks those that were unreachable or overloaded again.
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
+	// Each successor restarts the holders' timeouts, so a transfer stays at its location after maxSuccessors.
+	maxSuccessors = 4
 
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
@@ -48,7 +50,8 @@ type transfer struct {
 	// entryDeadline, if not 0, is that of the requests before the first chunk.
 	entryDeadline time.Duration
 	// failure is the most informative error so far.
-	failure error
+	failure        error
+	successorCount int
 }
 
 type chunkState struct {
@@ -100,17 +103,24 @@ func newTransfer(f *Fetcher, target Range) *transfer {
 	now := time.Now()
 	t := &transfer{
 		Fetcher: f, Range: target, startedAt: now, progressAt: now, results: make(chan *request, 1),
-		chunks: make([]chunkState, target.Chunks.CountChunks()), holders: make([]holder, len(target.File.Holders)),
+		chunks: make([]chunkState, target.Chunks.CountChunks()),
 	}
 	for index := target.Chunks.First; index < target.Chunks.End; index++ {
 		if t.getChunk(index).isDone = target.IsNeeded != nil && !target.IsNeeded(index); !t.getChunk(index).isDone {
 			t.missingCount++
 		}
 	}
-	for index, peerID := range target.File.Holders {
-		t.holders[index] = holder{peer: f.Health.GetPeer(peerID), index: index, jitter: rand.Float64()}
-	}
+	t.setFile(target.File)
 	return t
+}
+
+// setFile cancels the pending requests, and takes the holders from file.
+func (t *transfer) setFile(file *File) {
+	t.cancelRequests(func(*request) bool { return true })
+	t.File, t.holders = file, make([]holder, len(file.Holders))
+	for index, peerID := range file.Holders {
+		t.holders[index] = holder{peer: t.Health.GetPeer(peerID), index: index, jitter: rand.Float64()}
+	}
 }
 
 func (t *transfer) getChunk(index int64) *chunkState { return &t.chunks[index-t.Chunks.First] }
@@ -122,7 +132,10 @@ func (t *transfer) run(ctx context.Context) error {
 	defer timer.Stop()
 	now := time.Now()
 	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
-		if !t.planRequests(now) || t.isOutdated() {
+		if t.followSuccessor() {
+			continue
+		}
+		if !t.planRequests(now) {
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
 				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
 		}
@@ -147,13 +160,22 @@ func (t *transfer) run(ctx context.Context) error {
 	return nil
 }
 
-func (t *transfer) isOutdated() bool {
+// followSuccessor moves to a newer location if every holder is suspect, and reports whether it did.
+func (t *transfer) followSuccessor() bool {
 	for index := range t.holders {
 		if t.holders[index].Tier < health.TierSuspect {
 			return false
 		}
 	}
-	return t.File.Source != nil && t.File.Source.HasNewerHolders()
+	if t.File.Source == nil || t.successorCount == maxSuccessors {
+		return false
+	}
+	successor := t.File.Source.FindSuccessor()
+	if successor != nil {
+		t.successorCount++
+		t.setFile(successor)
+	}
+	return successor != nil
 }
 
 // startRequest adds the chunks to the holder's freeSeconds.

@@ -141,7 +141,7 @@ var plantedBugs = []struct {
 		{"internal/clusterclient/confirm.go", "newest != own && ", ""},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
-		{"internal/gateway/fetch/transfer.go", "\treturn t\n", "t.holders = t.holders[:min(1, len(t.holders))]\nreturn t\n"},
+		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
 	}},
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
