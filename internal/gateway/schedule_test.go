@@ -80,7 +80,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
 		forwarding := c.startForwardingGateway(t, owner)
 		seed := uint64(0)
-		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 40_001} {
+		for size, expected := range map[int]int32{500: 1001, 3_000_000: 7001, 16_000_000: 121_482} {
 			for _, g := range []*Gateway{owner, forwarding} {
 				seed++
 				expectRead(t, g, c.addFile(seed, size, 1), nil)

@@ -92,6 +92,7 @@ type Leader struct {
 	// growingVolumes counts the uploads that are getting slots of each volume. Repair leaves the free ones to them.
 	growingVolumes    map[uint64]int
 	openVolumes       []*openVolume
+	provisionalLoads  map[uint64]provisionalLoad
 	nextVolumeCounter uint64
 }
 

@@ -233,7 +233,9 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	volume := state.volume
 	if state.assessed != volume {
 		m.addLoad(state.assessed, -1)
-		m.addLoad(volume, 1)
+		if m.addLoad(volume, 1); volume.LiveBytes > 0 || volume.Pending.IsEmpty() {
+			m.endProvisionalLoad(volume.ID)
+		}
 		m.trackUploads(volume.ID, volume.Pending)
 	}
 	m.totals.add(state, -1)

@@ -85,6 +85,7 @@ func (l *Leader) reserveVolume(table *roster.Table, request *wire.BeginUploadReq
 		if err != nil {
 			return nil, err
 		}
+		l.beginProvisionalLoad(table, volume, sealedSize)
 	}
 	volume.bytes += sealedSize
 	volume.fileCount++
@@ -123,6 +124,34 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 	return volume, nil
 }
 
+// provisionalLoad stands for a volume's first file until that is committed or aborted. Without it, large files that
+// are uploaded together would all get the same, least loaded holders.
+type provisionalLoad struct {
+	holders []policy.PeerIndex
+	bytes   int64
+}
+
+func (l *Leader) beginProvisionalLoad(table *roster.Table, volume *openVolume, bytes int64) {
+	load := provisionalLoad{bytes: bytes}
+	for _, peerID := range volume.peerIDs {
+		index := table.Find(peerID).Index
+		l.planner.AddLoad(index, bytes)
+		load.holders = append(load.holders, index)
+	}
+	if l.provisionalLoads == nil {
+		l.provisionalLoads = map[uint64]provisionalLoad{}
+	}
+	l.provisionalLoads[volume.id] = load
+}
+
+func (l *Leader) endProvisionalLoad(volumeID uint64) {
+	load := l.provisionalLoads[volumeID]
+	for _, index := range load.holders {
+		l.planner.AddLoad(index, -load.bytes)
+	}
+	delete(l.provisionalLoads, volumeID)
+}
+
 func countCommon(peerIDs, otherPeerIDs []uint64) (count int) {
 	for _, peerID := range peerIDs {
 		if slices.Contains(otherPeerIDs, peerID) {
@@ -145,6 +174,9 @@ func (l *Leader) closeVolume(volumeID uint64) {
 
 // releaseVolume records that a file is no longer being written to a volume.
 func (l *Leader) releaseVolume(volumeID uint64, fileID []byte) {
+	if l.Shard.GetVolume(volumeID) == nil {
+		l.endProvisionalLoad(volumeID)
+	}
 	if volume := l.findOpenVolume(volumeID); volume != nil {
 		volume.totalPendingBytes -= volume.pendingBytes[string(fileID)]
 		delete(volume.pendingBytes, string(fileID))

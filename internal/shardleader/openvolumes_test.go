@@ -2,9 +2,12 @@ package shardleader
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -36,5 +39,28 @@ func TestLateHolderClosesAnOpenVolume(t *testing.T) {
 		if beginUpload(allPeerIDs...).VolumeId != second.VolumeId {
 			s.t.Error("a volume was closed although no better holders exist")
 		}
+	})
+}
+
+func TestConcurrentLargeUploadsSpreadOverThePeers(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		const uploadCount, meanCount = 160, 20
+		fileCounts := map[uint64]int{}
+		for index := range byte(uploadCount) {
+			response, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: bytes.Repeat([]byte{index}, 32), SealedSize: 10 << 20})
+			s.require(err)
+			for _, target := range response.Targets {
+				fileCounts[target.PeerId]++
+			}
+		}
+		if counts := slices.Sorted(maps.Values(fileCounts)); counts[0] < meanCount-4 || counts[len(counts)-1] > meanCount+4 {
+			s.t.Errorf("the peers are targets of %v uploads; expected about %d each", counts, meanCount)
+		}
+		time.Sleep(5 * time.Minute)
+		s.leader.Load().plan(func(*roster.Table) {
+			if count := len(s.leader.Load().provisionalLoads); count > 0 {
+				s.t.Errorf("%d provisional loads outlived their aborted uploads", count)
+			}
+		})
 	})
 }

@@ -36,10 +36,12 @@ const (
 	meanChunkCount = 24
 	begunDeadline  = 2500 * time.Millisecond
 
-	// A download's request overtakes a photo's only after a long wait, which is still within responseTimeout.
+	// A download's request never overtakes a photo's, because it ends after responseTimeout. Downloads of small files go
+	// first: a long one has the time to catch up. A file of medianBulkBytes gets the middle of the two deadlines.
 	maxUrgentDeadline = link.DeferredDeadline - time.Second
-	minBulkDeadline   = 20 * time.Second
-	maxBulkDeadline   = 40 * time.Second
+	minBulkDeadline   = 2 * responseTimeout
+	maxBulkDeadline   = minBulkDeadline + 20*time.Second
+	medianBulkBytes   = 200e6
 )
 
 // gate detects an overload of the holders' uplinks. Deadline order would then give every range a part of the uplinks,
@@ -83,10 +85,9 @@ func (t *transfer) getTimeLeft(now time.Time) time.Duration {
 	switch timeLeft := t.Deadline.Sub(now); {
 	case t.entryDeadline > 0 && !t.hasBegun:
 		return t.entryDeadline
-	case t.IsBulk && t.isOverloaded:
-		return minBulkDeadline
 	case t.IsBulk:
-		return min(minBulkDeadline+max(timeLeft, 0), maxBulkDeadline)
+		size := float64(t.File.Size)
+		return minBulkDeadline + time.Duration(float64(maxBulkDeadline-minBulkDeadline)*size/(size+medianBulkBytes))
 	case timeLeft < time.Millisecond:
 		return link.DeferredDeadline
 	case t.isOverloaded:
