@@ -43,3 +43,4 @@ whose departures differ.
 
 A cookie would be sent with requests that uploaded content causes, and session storage is open to any script of the origin. Both
 would rely on every download being sandboxed. A module variable does not, at the cost of signing in after a reload.
+[Operating](operating.md) later moved it to the history entry.

@@ -2,6 +2,41 @@
 groups:
   - name: holdfast
     rules:
+      - alert: HoldfastReadsMissed
+        expr: |
+          sum(rate(holdfast_gateway_missed_reads_total[5m]))
+          / (sum(rate(holdfast_gateway_reads_total[5m])) + sum(rate(holdfast_gateway_missed_reads_total{reason="failed"}[5m]))) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads fail or take over 1 s plus 2 s per MB."
+      - alert: HoldfastReadGoalMissed
+        expr: |
+          sum(rate(holdfast_gateway_missed_reads_total[1h]))
+          / (sum(rate(holdfast_gateway_reads_total[1h])) + sum(rate(holdfast_gateway_missed_reads_total{reason="failed"}[1h]))) > 0.0001
+          and sum(increase(holdfast_gateway_missed_reads_total[1h])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the last hour's reads missed; the goal is 0.01%."
+      - alert: HoldfastUplinksBusy
+        expr: |
+          sum(rate(holdfast_gateway_peer_fetched_bytes_total[5m]) + rate(holdfast_gateway_copied_bytes_total[5m]))
+          / (max(holdfast_cluster_uplink_bytes_per_second) > 0) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the online peers' uplink is in use. Enlarge the gateways' caches, or add peers."
+      - alert: HoldfastGatewaySlow
+        expr: avg_over_time(holdfast_gateway_slow[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other gateways."
+      - alert: HoldfastCertificateExpiring
+        expr: (holdfast_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} has expired, or expires within 14 days."
       - alert: HoldfastServerDown
         expr: up{job=~"holdfast-.*"} == 0
         for: 2m

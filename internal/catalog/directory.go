@@ -24,6 +24,11 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 		next.RevokedInvitationIds = editList(next.RevokedInvitationIds, 0, request.ReadmitInvitationId)
 		next.ClosedInvitationIds = editList(next.ClosedInvitationIds, request.ReadmitInvitationId, 0)
 		next.ClosedInvitationIds = editList(next.ClosedInvitationIds, request.CloseInvitationId, 0)
+		if request.RaiseRedundancy != nil {
+			if err := raiseRedundancy(next.Settings, request.RaiseRedundancy); err != nil {
+				return reject(link.CodeInvalid, "%v", err)
+			}
+		}
 	}
 	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
 	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
@@ -51,6 +56,23 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 		next.Clock = request.Clock
 	}
 	return t.replaceDirectory(next)
+}
+
+// raiseRedundancy leaves settings partly changed if it fails.
+func raiseRedundancy(settings *wire.Settings, request *wire.Redundancy) error {
+	for _, field := range []struct {
+		name          string
+		current, next *uint32
+	}{{"target", &settings.Target, request.Target}, {"spare", &settings.Spare, request.Spare}, {"floor", &settings.Floor, request.Floor}} {
+		if field.next == nil {
+			continue
+		}
+		if *field.next < *field.current {
+			return fmt.Errorf("%s is %d; expected at least its current value %d", field.name, *field.next, *field.current)
+		}
+		*field.current = *field.next
+	}
+	return settings.Validate()
 }
 
 func (t *rootTransaction) raiseCatalogVersion(version uint32) Result {

@@ -129,6 +129,8 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		result = t.evictCopies(command.EvictCopies)
 	case *catalogpb.ShardCommand_PurgeRecords:
 		t.purgeRecords(command.PurgeRecords)
+	case *catalogpb.ShardCommand_RaiseCopyLimit:
+		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
 	case *catalogpb.ShardCommand_UpdateCopies:
 		t.updateCopies(command.UpdateCopies)
 	case *catalogpb.ShardCommand_RecoverVolume:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
@@ -75,6 +76,11 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 				if current, err = c.startRoster(ctx, group, root); err != nil {
 					return err
 				}
+			} else if current != nil && !proto.Equal(current.settings, directory.Settings) {
+				// A leader's settings are immutable, so the leaders start again, on the same roster.
+				current.stop()
+				current.SetRedundancy(directory.Settings)
+				current = c.runRoster(ctx, &loadedRoster{Roster: current.Roster, historyVersion: current.historyVersion, settings: directory.Settings})
 			}
 		}
 		select {
@@ -96,6 +102,11 @@ func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, r
 	if err != nil {
 		return nil, fmt.Errorf("load uptime history: %w", err)
 	}
+	return c.runRoster(ctx, loaded), nil
+}
+
+// runRoster starts loaded, makes it the current roster and returns it.
+func (c *coordinator) runRoster(ctx context.Context, loaded *loadedRoster) *loadedRoster {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	loaded.ctx, loaded.stop = ctx, func() { cancel(); <-stopped }
@@ -108,7 +119,7 @@ func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, r
 	c.roster = loaded
 	close(c.rosterChanged)
 	c.rosterChanged = make(chan struct{})
-	return loaded, nil
+	return loaded
 }
 
 func (c *coordinator) getHistory(reader pebble.Reader, root catalog.RootState) roster.History {

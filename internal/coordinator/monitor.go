@@ -29,6 +29,7 @@ func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
 	wire.ReadRosterPage.Handle(mux, c.readRosterPage)
 	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
 	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)
+	handleOnLeader(c, mux, wire.FindNames, (*shardleader.Leader).FindNames)
 }
 
 func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {

@@ -28,6 +28,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.GetRecoveryState, (*shardleader.Leader).GetRecoveryState)
 	handleOnLeader(c, mux, wire.RecoverVolume, (*shardleader.Leader).RecoverVolume)
 	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
+	handleOnLeader(c, mux, wire.CheckFiles, (*shardleader.Leader).CheckFiles)
 	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)
 	handleOnLeader(c, mux, wire.GetRecoveryStatus, (*shardleader.Leader).GetRecoveryStatus)
 	handleOnLeader(c, mux, wire.FinishRecovery, (*shardleader.Leader).FinishRecovery)

@@ -18,6 +18,8 @@ type cache[Value any] struct {
 	load func(ctx context.Context, previous Value) (Value, error)
 	// getMaxAge, if not nil, limits the lifetime of a value whose load may have been slow only because a server was.
 	getMaxAge func(Value) time.Duration
+	// getMinAge, if not nil, extends the lifetime of a value that is costly for other servers, even beyond maxCacheAge.
+	getMinAge func(Value) time.Duration
 
 	mutex      sync.Mutex
 	value      Value
@@ -60,6 +62,9 @@ func (c *cache[Value]) reload(ctx context.Context, previous Value) {
 		c.value, lifetime = value, min(costFactor*time.Since(start), maxCacheAge)
 		if c.getMaxAge != nil {
 			lifetime = min(lifetime, c.getMaxAge(value))
+		}
+		if c.getMinAge != nil {
+			lifetime = max(lifetime, c.getMinAge(value))
 		}
 	}
 	c.expiryTime = time.Now().Add(max(lifetime, minCacheAge))

@@ -2,7 +2,8 @@
 //
 // A gateway does all aggregation. It copies pages of the roster and the uptime history from a coordinator, asks shard
 // leaders and gateways for per-peer totals, and caches the results, so the number of viewers does not change the load on
-// coordinators. Until somebody asks, it only samples a few counters per shard. docs/monitoring.md defines every figure.
+// coordinators. Until somebody asks, it only samples its own counters and a few per shard.
+// docs/monitoring.md defines every figure.
 package dashboard
 
 import (
@@ -15,6 +16,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -44,7 +46,10 @@ type Config struct {
 	Cluster Cluster
 	// GetGateway returns a caller for the gateway with a link address.
 	GetGateway func(address string) link.Caller
-	Keyring    *auth.Keyring
+	// GetReadTotals returns this gateway's counts since its start, and GetState a new status without counts.
+	GetReadTotals func() *wire.ReadTotals
+	GetState      func() *wire.GatewayStatus
+	Keyring       *auth.Keyring
 	// SamplesPath is the file that keeps the sampled counters across restarts.
 	SamplesPath string
 	Logger      *slog.Logger
@@ -52,10 +57,14 @@ type Config struct {
 
 // Dashboard is safe for concurrent use.
 type Dashboard struct {
-	config   Config
-	samples  sampleLog
-	snapshot cache[*snapshot]
-	history  cache[*history]
+	config    Config
+	samples   sampleLog
+	snapshot  cache[*snapshot]
+	history   cache[*history]
+	reads     cache[*Reads]
+	risks     cache[*Risks]
+	readLog   readLog
+	peerReads cache[*peerReads]
 	// metricsSnapshot lacks the reads of peers, whose cost at each scrape would be gateways times peers.
 	metricsSnapshot cache[*snapshot]
 }
@@ -64,7 +73,11 @@ type Dashboard struct {
 func New(config Config) *Dashboard {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	d := &Dashboard{config: config}
-	d.history.load = d.loadHistory
+	d.history.load, d.reads.load, d.risks.load = d.loadHistory, d.loadReads, d.loadRisks
+	d.reads.getMaxAge = func(*Reads) time.Duration { return minCacheAge }
+	d.risks.getMinAge, d.risks.getMaxAge = (*Risks).getLifetime, (*Risks).getLifetime
+	d.peerReads.load, d.peerReads.getMinAge, d.peerReads.getMaxAge = d.loadPeerReads, (*peerReads).getLifetime, (*peerReads).getLifetime
+	d.readLog.samples = []readSample{{time: time.Now()}}
 	getMaxAge := func(s *snapshot) time.Duration { return time.Duration(len(s.peers)) * snapshotAgePerPeer }
 	d.snapshot.getMaxAge, d.metricsSnapshot.getMaxAge = getMaxAge, getMaxAge
 	d.snapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, true) }
@@ -78,6 +91,8 @@ func New(config Config) *Dashboard {
 // Run samples the cluster's counters and frees unused caches until ctx ends.
 func (d *Dashboard) Run(ctx context.Context) {
 	defer d.saveSamples()
+	// The loop below waits for silent shards, which must not delay these samples.
+	defer syncutil.StartPeriodic(readSampleInterval, func() { d.readLog.addSample(time.Now(), d.config.GetReadTotals()) })()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for lastSample, lastSave := (time.Time{}), time.Now(); ; {
@@ -89,6 +104,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 		d.snapshot.evictIfIdle()
 		d.metricsSnapshot.evictIfIdle()
 		d.history.evictIfIdle()
+		d.peerReads.evictIfIdle()
 		directory := d.config.Cluster.GetDirectory()
 		if directory == nil || time.Since(lastSample).Seconds()*max(1, directory.GetClock().GetScale()) < sampleInterval.Seconds() {
 			continue

@@ -30,7 +30,7 @@ func expectEqual(t *testing.T, name string, actual, expected any) {
 
 func TestAPINeedsBearerToken(t *testing.T) {
 	c := newMockCluster(t, 1)
-	for _, path := range []string{"overview", "online", "repair", "peers", "peers/1"} {
+	for _, path := range []string{"overview", "reads", "risks", "online", "repair", "peers", "peers/1"} {
 		for authorization, expected := range map[string]int{
 			"": 401, "Bearer ": 401, "Bearer KEY.wrong": 401, "Basic " + c.token: 401, "Bearer " + c.token: 200, "bearer  " + c.token: 200,
 		} {

@@ -76,6 +76,7 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 	keyring.SetDirectory(c.directory)
 	c.dashboard = New(Config{
 		Cluster: c, GetGateway: func(string) link.Caller { return c.mux }, Keyring: keyring, SamplesPath: filepath.Join(t.TempDir(), "samples"),
+		GetState: func() *wire.GatewayStatus { return &wire.GatewayStatus{IsReady: true} },
 	})
 	c.handler, c.token = c.dashboard.Wrap(http.NotFoundHandler()), authority.DeriveToken("KEY")
 	return c
@@ -133,7 +134,7 @@ func (c *mockCluster) generateHistory(t testing.TB, random *rand.Rand, minuteCou
 
 func (c *mockCluster) expireCaches() {
 	c.dashboard.snapshot.expiryTime, c.dashboard.history.expiryTime = time.Time{}, time.Time{}
-	c.dashboard.metricsSnapshot.expiryTime = time.Time{}
+	c.dashboard.metricsSnapshot.expiryTime, c.dashboard.peerReads.expiryTime = time.Time{}, time.Time{}
 }
 
 func (c *mockCluster) sendRequest(path, authorization string) *httptest.ResponseRecorder {

@@ -53,6 +53,8 @@ func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 	mux.HandleFunc("GET /dashboard/{$}", serveAsset)
 	mux.HandleFunc("GET /dashboard/{name}", serveAsset)
 	mux.Handle("GET /dashboard/api/overview", d.serveJSON(d.getOverview))
+	mux.Handle("GET /dashboard/api/reads", d.serveJSON(d.getReads))
+	mux.Handle("GET /dashboard/api/risks", d.serveJSON(d.getRisks))
 	mux.Handle("GET /dashboard/api/online", d.serveJSON(d.getOnlineChart))
 	mux.Handle("GET /dashboard/api/repair", d.serveJSON(d.getRepairChart))
 	mux.Handle("GET /dashboard/api/peers", d.serveJSON(d.listPeers))

@@ -36,6 +36,7 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	for state, count := range overview.PeersByState {
 		addGauge("peers", "Peers by state.", float64(count), prometheus.Labels{"state": state})
 	}
+	addGauge("uplink_bytes_per_second", "Uplink capacity of the online peers; 0 while unknown.", overview.UplinkBytesPerSecond, nil)
 	addGauge("quota_bytes", "Quotas of the peers that are neither expired nor revoked.", float64(overview.Capacity.QuotaBytes), nil)
 	if len(overview.MissingShards) > 0 {
 		return

@@ -19,6 +19,8 @@ type Overview struct {
 	PeersByState     map[string]int `json:"peers_by_state"`
 	ChurnGroupCount  int            `json:"churn_group_count"`
 	AcceptingUploads bool           `json:"accepting_uploads"`
+	// UplinkBytesPerSecond is the capacity of the online peers, or 0 if none has a known rate.
+	UplinkBytesPerSecond float64 `json:"uplink_bytes_per_second"`
 
 	FileCount              int64          `json:"file_count"`
 	FileBytes              int64          `json:"file_bytes"`
@@ -77,7 +79,9 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	for _, fileCount := range o.FilesByReachableCopies[:o.Floor] {
 		o.FilesAtRisk += fileCount
 	}
-	s.describeRisks(wire.SelectVolumesAtRisk(risks))
+	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers(shards)
+	s.describeRisks(s.volumesAtRisk)
+	o.UplinkBytesPerSecond = s.sumUplinks()
 	s.summarizePeers()
 	if growth, ok := measureGrowth(samples); ok && len(o.MissingShards) == 0 {
 		growth *= max(float64(o.Target), float64(o.Capacity.StoredBytes)/float64(max(1, total.SealedBytes)))
@@ -119,4 +123,18 @@ func (s *snapshot) summarizePeers() {
 		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.StoredBytes)
 	}
 	o.ChurnGroupCount = len(churnGroups)
+}
+
+// sumUplinks counts an online peer of unknown rate at the mean of the others.
+func (s *snapshot) sumUplinks() float64 {
+	var total, knownCount, onlineCount float64
+	for _, peer := range s.peers {
+		if peer.State != "online" {
+			continue
+		}
+		if onlineCount++; peer.UplinkBytesPerSecond > 0 {
+			total, knownCount = total+float64(peer.UplinkBytesPerSecond), knownCount+1
+		}
+	}
+	return total * onlineCount / max(1, knownCount)
 }

@@ -29,6 +29,8 @@ type Peer struct {
 	StoredBytes  int64   `json:"stored_bytes"`
 	ReadCount    int64   `json:"read_count"`
 	ReadBytes    int64   `json:"read_bytes"`
+	// UplinkBytesPerSecond is the lower of the declared and the measured rate, or 0 if neither is known.
+	UplinkBytesPerSecond int64 `json:"uplink_bytes_per_second"`
 
 	id uint64
 	// searchText is the lower-case text that a search matches.
@@ -38,9 +40,11 @@ type Peer struct {
 // snapshot is the cluster's state at one time. Only its memoized results change after loadSnapshot.
 type snapshot struct {
 	// peers is sorted by name.
-	peers     []*Peer
-	peersByID map[uint64]*Peer
-	overview  Overview
+	peers         []*Peer
+	peersByID     map[uint64]*Peer
+	overview      Overview
+	volumesAtRisk []*wire.VolumeAtRisk
+	volunteers    []Volunteer
 	// orders memoizes the peers in each sort order.
 	orders sync.Map
 }
@@ -54,22 +58,18 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	var shards []*wire.ShardUsage
 	var shardErrors []error
 	group.Go(func() { shards, shardErrors = d.fetchShards(ctx, directory, false) })
-	var addresses []string
+	reads, readsErr := &peerReads{}, error(nil)
 	if includesReads {
-		addresses = directory.GetGatewayAddresses()
-	}
-	reads := make([]*wire.PeerReads, len(addresses))
-	readErrors := make([]error, len(reads))
-	for index, address := range addresses {
-		group.Go(func() {
-			reads[index], readErrors[index] = call(ctx, wire.GetPeerReads, d.config.GetGateway(address), &wire.Empty{})
-		})
+		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
 	}
 	s := &snapshot{}
 	err := d.tryCoordinators(func(coordinator link.Caller) error { return s.readRoster(ctx, coordinator) })
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("no coordinator returned the peer table: %w", err)
+	}
+	if readsErr != nil {
+		return nil, readsErr
 	}
 	for _, peerID := range directory.RevokedPeerIds {
 		if peer := s.peersByID[peerID]; peer != nil {
@@ -81,11 +81,7 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 			s.overview.MissingShards = append(s.overview.MissingShards, index)
 		}
 	}
-	for index, err := range readErrors {
-		if err != nil {
-			s.overview.MissingGateways = append(s.overview.MissingGateways, addresses[index])
-		}
-	}
+	s.overview.MissingGateways = reads.missingGateways
 	s.addLoad(shards, reads)
 	s.summarize(directory, shards, d.samples.listSamples())
 	return s, nil
@@ -116,6 +112,8 @@ func convertRow(row *wire.RosterRow) *Peer {
 		id: row.PeerId, ID: formatID(row.PeerId), State: row.State, ChurnGroup: row.ChurnGroup, TimeZone: undeclaredLabel,
 		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),
 	}
+	declared, measured := row.Spec.GetUplinkBytesPerSecond(), row.Spec.GetMeasuredUplinkBytesPerSecond()
+	peer.UplinkBytesPerSecond = min(cmp.Or(declared, measured), cmp.Or(measured, declared))
 	peer.Name = cmp.Or(row.Spec.GetName(), peer.ID)
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
 		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")
@@ -126,8 +124,8 @@ func convertRow(row *wire.RosterRow) *Peer {
 
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// addLoad adds the stored bytes and reads to the peers. Elements of servers that did not answer are nil.
-func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads []*wire.PeerReads) {
+// addLoad adds the stored bytes and reads to the peers. Elements of shards that did not answer are nil.
+func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
 	for _, shard := range shards {
 		for peerID, storedBytes := range shard.GetStoredBytes() {
 			if peer := s.peersByID[peerID]; peer != nil {
@@ -135,13 +133,8 @@ func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads []*wire.PeerReads) {
 			}
 		}
 	}
-	for _, gateway := range reads {
-		for index, peerID := range gateway.GetPeerIds() {
-			if peer := s.peersByID[peerID]; peer != nil {
-				peer.ReadCount += gateway.ReadCounts[index]
-				peer.ReadBytes += gateway.ReadBytes[index]
-			}
-		}
+	for _, peer := range s.peers {
+		peer.ReadCount, peer.ReadBytes = reads.counts[peer.id], reads.bytes[peer.id]
 	}
 }
 

@@ -69,6 +69,9 @@ func TestDashboardReportsLoadAndRisk(t *testing.T) {
 	c.client.Close()
 	c.client = c.connect(c.Manifest().Gateways[0])
 	c.require(c.checkRead(file))
+	waitForDashboard(c, "reads", func(reads dashboard.Reads) bool {
+		return reads.ReadCount >= 1 && reads.FailedCount == 0 && reads.FetchedBytesPerSecond > 0 && len(reads.Gateways) == 2
+	})
 	var copyBytes int64
 	waitForDashboard(c, "peers?sort=read_count", func(page dashboard.PeerPage) bool {
 		if !page.IsComplete || len(page.Peers) != 4 {
@@ -171,10 +174,14 @@ func TestDashboardInBrowser(t *testing.T) {
 	waitForScript(`["#online path", "#copies rect.accent", "#load rect.accent", "#uptime rect.online"].every((selector) => document.querySelector(selector))`)
 	waitForScript(`!document.querySelector("main img, main i")`)
 	waitForScript(fmt.Sprintf(`location.href === %q && !document.cookie && localStorage.length + sessionStorage.length === 0`, url+"/"))
+	run(chromedp.Reload())
+	waitForText("gateways", "serving")
 
 	c.forNodes(c.KillNode, c.listNodes(localcluster.RoleCoordinator)...)
 	waitForText("health", "not available")
 	waitForText("copies", "no coordinator")
+	run(chromedp.Click(chromedp.CSS("#sign-out")))
+	waitForScript(`document.getElementById("login") && history.state === null`)
 	const endMarker = "end of test"
 	waitForScript(fmt.Sprintf("!console.log(%q)", endMarker))
 	for message, err := range console {

@@ -10,11 +10,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 )
 
+const metricPrefix = "holdfast_gateway_"
+
 // metrics resolves the label values of the hot paths in advance.
 type metrics struct {
-	readHits, readMisses, readBytes, coalescedReads, forwardedBytes prometheus.Counter
-	readFailures, admissionWaits                                    *prometheus.CounterVec
-	missSeconds                                                     prometheus.Histogram
+	reads                          *readMeter
+	fetchedBytes, copiedBytes      *byteCounter
+	coalescedReads, forwardedBytes prometheus.Counter
+	readFailures, admissionWaits   *prometheus.CounterVec
 
 	lookups, lookupHedges, unconfirmedLookups, locateRounds prometheus.Counter
 
@@ -23,50 +26,47 @@ type metrics struct {
 	reports        *prometheus.CounterVec
 	droppedReports prometheus.Counter
 
-	uploads, refusals                          *prometheus.CounterVec
-	uploadSeconds                              prometheus.Histogram
-	writtenBytes, copiedBytes, abandonedWrites prometheus.Counter
+	uploads, refusals             *prometheus.CounterVec
+	uploadSeconds                 prometheus.Histogram
+	writtenBytes, abandonedWrites prometheus.Counter
 
 	collectors []prometheus.Collector
 }
 
 // newMetrics reads g only when the gauges are collected.
 func newMetrics(g *Gateway) *metrics {
-	const prefix = "holdfast_gateway_"
 	var collectors []prometheus.Collector
 	addCounter := func(name, help string) prometheus.Counter {
-		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 		collectors = append(collectors, counter)
 		return counter
 	}
 	addVector := func(name, help string, labels ...string) *prometheus.CounterVec {
-		vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+		vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, labels)
 		collectors = append(collectors, vector)
 		return vector
 	}
 	addHistogram := func(name, help string) prometheus.Histogram {
 		histogram := prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+			Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 		})
 		collectors = append(collectors, histogram)
 		return histogram
 	}
 	addGauge := func(name, help string, getValue func() int64) {
-		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
+		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
 			func() float64 { return float64(getValue()) }))
 	}
 
-	reads := addVector("reads_total", "Successful reads, by cache result.", "cache")
 	fetches := addVector("peer_fetches_total", "Read requests sent to peers, by result.", "result")
 	hedges := addVector("hedges_total", "Read requests sent while an earlier one was pending, by reason.", "reason")
+	fetchedBytes := &byteCounter{Counter: addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads.")}
 	m := &metrics{
-		readHits:           reads.WithLabelValues("hit"),
-		readMisses:         reads.WithLabelValues("miss"),
-		readBytes:          addCounter("read_bytes_total", "Verified bytes returned by reads."),
+		reads:              &readMeter{},
+		fetchedBytes:       fetchedBytes,
 		coalescedReads:     addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
 		readFailures:       addVector("read_failures_total", "Failed reads, by reason.", "reason"),
 		admissionWaits:     addVector("admission_waits_total", "Requests that waited for admission, by kind and result.", "kind", "result"),
-		missSeconds:        addHistogram("read_miss_seconds", "Time until a read that missed the cache was verified."),
 		lookups:            addCounter("lookups_total", "Catalog lookups."),
 		lookupHedges:       addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
 		unconfirmedLookups: addCounter("unconfirmed_lookups_total", "Lookups that ended without a current answer from the catalog."),
@@ -75,7 +75,7 @@ func newMetrics(g *Gateway) *metrics {
 		fetches: fetch.Metrics{
 			Successes: fetches.WithLabelValues("success"), Failures: fetches.WithLabelValues("failure"), Cancellations: fetches.WithLabelValues("cancelled"),
 			LatencyHedges: hedges.WithLabelValues("latency"), StallHedges: hedges.WithLabelValues("stall"),
-			Bytes:    addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads."),
+			Bytes:    fetchedBytes,
 			Refusals: addCounter("uplink_refusals_total", "Fetches that were refused because their holders' uplinks were saturated."),
 		},
 		probes:          addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
@@ -85,7 +85,7 @@ func newMetrics(g *Gateway) *metrics {
 		refusals:        addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason"),
 		uploadSeconds:   addHistogram("upload_seconds", "Time from the end of an upload's body to its acknowledgement."),
 		writtenBytes:    addCounter("peer_written_bytes_total", "Bytes that peers accepted for uploads."),
-		copiedBytes:     addCounter("copied_bytes_total", "Bytes read from peers for repair and audits."),
+		copiedBytes:     &byteCounter{Counter: addCounter("copied_bytes_total", "Bytes read from peers for repair and audits.")},
 		abandonedWrites: addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
 	}
 	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
@@ -97,13 +97,14 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("disk_transfer_bytes", "Disk space of large responses, retries and read-ahead.", func() int64 { return g.reader.Disk.GetTransferBytes() })
 	addGauge("loading_segments", "Segments that are being loaded.", func() int64 { return g.reader.CountFlights() })
 	collectors = append(collectors, prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: prefix + "disk_cache_errors_total", Help: "Failed writes and damaged files of the disk cache."},
+		prometheus.CounterOpts{Name: metricPrefix + "disk_cache_errors_total", Help: "Failed writes and damaged files of the disk cache."},
 		func() float64 { return float64(g.reader.Disk.CountErrors()) }))
 	addGauge("spool_bytes", "Disk space of the bodies of uploads.", g.spool.usedBytes.Load)
 	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() })
 	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.GetUsed)
 	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.countOperations)
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.countLeases)
+	collectors = append(collectors, m.reads)
 	m.collectors = collectors
 	return m
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -28,6 +29,8 @@ type Content = read.Content
 func (g *Gateway) Stat(ctx context.Context, sha256 [32]byte) (size int64, err error) {
 	resolved, err := g.resolveFile(ctx, sha256)
 	if err != nil {
+		// A range or a conditional read starts here, and ends with this failure.
+		g.metrics.reads.addFailure(classifyFailure(ctx, err), 0, 0)
 		return 0, err
 	}
 	return resolved.file.Size, nil
@@ -41,19 +44,19 @@ func (g *Gateway) Read(ctx context.Context, sha256 [32]byte, offset, length int6
 
 // ReadRange is Read, except that for a media player it may return a non-empty prefix, and reads ahead.
 func (g *Gateway) ReadRange(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (*Content, error) {
-	startedAt := time.Now()
-	content, err := g.readContent(ctx, sha256, read.Request{Offset: offset, Length: length, IsPlayer: isPlayer})
+	startTime, request := readMonotonicClock(), read.Request{Offset: offset, Length: length, IsPlayer: isPlayer}
+	content, err := g.readContent(ctx, sha256, &request)
+	duration := readMonotonicClock() - startTime
 	if err != nil {
-		g.metrics.readFailures.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		if isPlayer {
+			request.Length = min(request.Length, cache.SegmentBytes)
+		}
+		reason := classifyFailure(ctx, err)
+		g.metrics.readFailures.WithLabelValues(reason).Inc()
+		g.metrics.reads.addFailure(reason, duration, g.reader.ComputeDeadline(max(0, request.Length)))
 		return nil, err
 	}
-	g.metrics.readBytes.Add(float64(content.Length))
-	if content.CacheHit {
-		g.metrics.readHits.Inc()
-	} else {
-		g.metrics.readMisses.Inc()
-		g.metrics.missSeconds.Observe(time.Since(startedAt).Seconds())
-	}
+	g.metrics.reads.addSuccess(content, duration, g.reader.ComputeDeadline(content.Length))
 	return content, nil
 }
 
@@ -61,7 +64,8 @@ func (r resolution) describeFile(sha256 [32]byte) read.File {
 	return read.File{File: &r.file.File, SHA256: sha256, IsConfirmed: r.isConfirmed, IsHashed: &r.file.isHashed}
 }
 
-func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request read.Request) (content *Content, err error) {
+// readContent limits request.Length to the file, once that is found.
+func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *read.Request) (content *Content, err error) {
 	resolved, err := g.resolveFile(ctx, sha256)
 	if err != nil {
 		return nil, err
@@ -74,7 +78,7 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request read
 		request.Length = file.Size - request.Offset
 	}
 	readFile := func(resolved resolution) (err error) {
-		content, err = g.reader.Read(ctx, resolved.describeFile(sha256), request)
+		content, err = g.reader.Read(ctx, resolved.describeFile(sha256), *request)
 		return err
 	}
 	startedAt := time.Now()

@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/httpserver"
 	"github.com/selwyn-commons/holdfast/internal/s3api"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // endpoint is an HTTP server with its listener.
@@ -38,9 +39,12 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 	}))
 }
 
-func (d *daemon) newDashboard() *dashboard.Dashboard {
+func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *dashboard.Dashboard {
+	getState := func() *wire.GatewayStatus {
+		return &wire.GatewayStatus{IsReady: d.isReady.Load(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
+	}
 	return dashboard.New(dashboard.Config{
-		Cluster: d.cluster, GetGateway: d.getGateway, Keyring: d.keyring,
+		Cluster: d.cluster, GetGateway: d.getGateway, Keyring: d.keyring, GetReadTotals: files.GetReadTotals, GetState: getState,
 		SamplesPath: filepath.Join(d.config.DataDirectory, "samples.json"), Logger: d.config.Logger,
 	})
 }

@@ -153,8 +153,9 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
 	})
 	defer d.names.Close()
-	d.dashboard = d.newDashboard()
-	metrics.MustRegister(d.dashboard)
+	d.dashboard = d.newDashboard(files, tlsConfig)
+	wire.GetGatewayStatus.Handle(mux, d.dashboard.GetGatewayStatus)
+	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
 	endpoints := []endpoint{d.newEndpoint(d.newHTTPHandler(files, metrics), tlsConfig, httpListener)}
 	if config.S3Address != "" {
 		s3Listener, err := net.Listen("tcp", config.S3Address)

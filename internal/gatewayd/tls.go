@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const certificateReloadInterval = time.Minute
@@ -39,6 +41,9 @@ func (l *certificateLoader) loadCertificate() error {
 		return fmt.Errorf("load TLS certificate file %q and key file %q: %w", l.certificateFile, l.keyFile, err)
 	}
 	l.certificate = &certificate
+	if expiryTime := certificate.Leaf.NotAfter; l.loadTime.After(expiryTime) {
+		l.logger.Error("the TLS certificate has expired", "file", l.certificateFile, "expiry_time", expiryTime)
+	}
 	return nil
 }
 
@@ -51,4 +56,19 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 		}
 	}
 	return l.certificate, nil
+}
+
+// getCertificateExpiryMs returns the Unix time at which the served certificate expires, or 0 if tlsConfig is nil.
+func getCertificateExpiryMs(tlsConfig *tls.Config) int64 {
+	if tlsConfig == nil {
+		return 0
+	}
+	certificate, _ := tlsConfig.GetCertificate(nil) // A certificateLoader always has one.
+	return certificate.Leaf.NotAfter.UnixMilli()
+}
+
+func newCertificateGauge(tlsConfig *tls.Config) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "holdfast_gateway_certificate_expiry_timestamp_seconds", Help: "Unix time at which the HTTPS certificate expires; 0 without one.",
+	}, func() float64 { return float64(getCertificateExpiryMs(tlsConfig)) / 1000 })
 }

@@ -20,7 +20,7 @@ import (
 func generateCertificate(t *testing.T, serialNumber int64) (certificate, key *pem.Block) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	testutil.RequireNoError(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: time.Unix(serialNumber, 0)}
 	certificateBytes, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	testutil.RequireNoError(t, err)
 	keyBytes, err := x509.MarshalPKCS8PrivateKey(privateKey)
@@ -50,6 +50,9 @@ func TestRenewedCertificateTakesEffectWithinOneMinute(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			if actual := served.Leaf.SerialNumber.Int64(); actual != expected {
 				t.Errorf("the served certificate has serial number %d; expected %d", actual, expected)
+			}
+			if actual := getCertificateExpiryMs(tlsConfig); actual != 1000*expected {
+				t.Errorf("the reported expiry is %d ms; expected %d", actual, 1000*expected)
 			}
 		}
 		// Until both files are replaced they do not match, and the previous certificate stays in use.

@@ -45,6 +45,8 @@ type CheckOptions struct {
 	Limit int
 	// Verify reads back every copy on an online peer.
 	Verify bool
+	// SampleFraction, if positive, is the probability with which each file is checked.
+	SampleFraction float64
 }
 
 // Finding is a file and its problems.
@@ -52,11 +54,28 @@ type Finding struct {
 	FileID   string   `json:"file_id"`
 	VolumeID string   `json:"volume_id"`
 	Problems []string `json:"problems"`
-	// Names are the first maxFindingNames names of the file. Only CheckNames sets them.
+	// Names are the first maxFindingNames names of the file. CheckNames and CheckObjects set them.
 	Names []string `json:"names,omitempty"`
+	// AbsentHolders have a copy on record and are not online.
+	AbsentHolders []AbsentHolder `json:"absent_holders,omitempty"`
 }
 
-// CheckReport has the counts of the whole catalog, and one page of findings.
+// AbsentHolder is a peer whose return would make a copy reachable.
+type AbsentHolder struct {
+	PeerID string `json:"peer_id"`
+	Name   string `json:"name"`
+	State  string `json:"state"`
+}
+
+func convertFinding(finding *wire.Finding) Finding {
+	result := Finding{FileID: hex.EncodeToString(finding.File.FileId), VolumeID: fmt.Sprintf("%016x", finding.VolumeId), Problems: finding.Problems}
+	for _, absent := range finding.AbsentCopies {
+		result.AbsentHolders = append(result.AbsentHolders, AbsentHolder{fmt.Sprintf("%016x", absent.PeerId), absent.PeerName, absent.State})
+	}
+	return result
+}
+
+// CheckReport has the counts of all checked files, and one page of findings.
 type CheckReport struct {
 	FileCount     int64            `json:"file_count"`
 	ProblemCounts map[string]int64 `json:"problem_counts"`
@@ -77,22 +96,35 @@ var Problems = []string{
 	wire.ProblemLost, wire.ProblemUnreachable, wire.ProblemBadCopy, wire.ProblemBelowFloor, wire.ProblemFewGroups, wire.ProblemOverLimit,
 }
 
-// CheckFiles classifies every file, and logs its progress. It fails if a shard has no leader.
+func newCheckReport() *CheckReport {
+	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}
+	for _, problem := range Problems {
+		report.ProblemCounts[problem] = 0
+	}
+	return report
+}
+
+// CheckFiles classifies every file or a sample, and logs its progress. It fails if a shard has no leader.
 func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckReport, error) {
 	directory, err := s.GetDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
 	report, err := checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
-		if options.Verify {
-			return link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
-		}
-		return s.getShardLeader(shard)
+		return s.getCheckCaller(shard, options.Verify)
 	})
 	if err == nil && directory.HasCatalogVersion(wire.CatalogVersion2) {
 		err = s.checkRecovery(ctx, directory, report)
 	}
 	return report, err
+}
+
+// getCheckCaller returns a shard's leader. A verification has no timeout, because the peers' uplinks determine its duration.
+func (s *Session) getCheckCaller(shard uint32, shouldVerify bool) link.Caller {
+	if shouldVerify {
+		return link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
+	}
+	return s.getShardLeader(shard)
 }
 
 func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
@@ -101,15 +133,15 @@ func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, l
 	defer syncutil.StartPeriodic(progressInterval, func() {
 		logger.Info("checking", "checked_files", checkedFileCount.Load(), "finished_shards", finishedShardCount.Load(), "shards", shardCount)
 	})()
-	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}
-	for _, problem := range Problems {
-		report.ProblemCounts[problem] = 0
-	}
+	report := newCheckReport()
 	// One finding beyond the limit shows that there is another page.
 	var findings []*wire.Finding
 	for shard := range shardCount {
 		leader := getLeader(shard)
-		request := &wire.CheckShardRequest{Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation, Verify: options.Verify}
+		request := &wire.CheckShardRequest{
+			Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation,
+			Verify: options.Verify, SampleFraction: options.SampleFraction,
+		}
 		for isLast := false; !isLast; {
 			request.MaxFindings = uint32(options.Limit + 1 - len(findings))
 			page, err := wire.CheckShard.Call(ctx, leader, request)
@@ -126,13 +158,13 @@ func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, l
 	}
 	if len(findings) > options.Limit {
 		findings = findings[:options.Limit]
-		last := findings[options.Limit-1]
-		report.NextCursor = Cursor{last.VolumeId, last.File.Generation}.String()
+		// Another run draws another sample, so a sample has no next page.
+		if last := findings[options.Limit-1]; options.SampleFraction == 0 {
+			report.NextCursor = Cursor{last.VolumeId, last.File.Generation}.String()
+		}
 	}
 	for _, finding := range findings {
-		report.Findings = append(report.Findings, Finding{
-			FileID: hex.EncodeToString(finding.File.FileId), VolumeID: fmt.Sprintf("%016x", finding.VolumeId), Problems: finding.Problems,
-		})
+		report.Findings = append(report.Findings, convertFinding(finding))
 	}
 	return report, nil
 }

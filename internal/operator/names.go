@@ -54,23 +54,36 @@ func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []
 	}
 	for shard := range check.shardCount {
 		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_PARTS} {
-			request := &wire.ScanNamesRequest{Shard: shard, Prefix: wire.MakeNameKey(table), Limit: namePageSize}
-			for {
-				page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
-				if err == nil {
-					err = check.checkPage(ctx, shard, page)
-				}
-				if err != nil {
-					return NameReport{}, fmt.Errorf("check the names of shard %d: %w", shard, err)
-				}
-				if !page.IsTruncated {
-					break
-				}
-				request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+			err := s.scanNames(ctx, shard, wire.MakeNameKey(table), func(page *wire.ScanNamesResponse) error { return check.checkPage(ctx, shard, page) })
+			if err != nil {
+				return NameReport{}, err
 			}
 		}
 	}
 	return check.report, nil
+}
+
+// scanNames visits each page of a shard's keys that start with prefix.
+func (s *Session) scanNames(ctx context.Context, shard uint32, prefix []byte, visit func(*wire.ScanNamesResponse) error) error {
+	for request := (&wire.ScanNamesRequest{Shard: shard, Prefix: prefix, Limit: namePageSize}); ; {
+		page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil {
+			return fmt.Errorf("check the names of shard %d: %w", shard, err)
+		}
+		if !page.IsTruncated {
+			return nil
+		}
+		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+	}
+}
+
+// hasNameChanged reports whether a client has replaced or deleted a name since it was listed with value.
+func (s *Session) hasNameChanged(ctx context.Context, shard uint32, key, value []byte) (bool, error) {
+	current, err := wire.GetNames.Call(ctx, s.getShardLeader(shard), &wire.GetNamesRequest{Shard: shard, Keys: [][]byte{key}})
+	return err == nil && !bytes.Equal(current.Values[0], value), err
 }
 
 func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.ScanNamesResponse) error {
@@ -104,13 +117,11 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 		}
 		for _, missing := range response.Missing {
 			index := nameIndexes[shard][missing.Index]
-			current, err := wire.GetNames.Call(ctx, c.getShardLeader(nameShard), &wire.GetNamesRequest{Shard: nameShard, Keys: page.Keys[index : index+1]})
+			hasChanged, err := c.hasNameChanged(ctx, nameShard, page.Keys[index], page.Values[index])
 			switch {
-			case err != nil:
-			case !bytes.Equal(current.Values[0], page.Values[index]):
-				// A client has changed the name since it was listed.
+			case err != nil || hasChanged:
 			case !missing.HasFile:
-				c.addDanglingName(page.Keys[index])
+				c.report.addDanglingName(page.Keys[index])
 			default:
 				err = c.addUnreferencedName(ctx, shard, request.References[missing.Index])
 			}
@@ -122,9 +133,9 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 	return nil
 }
 
-func (c *nameCheck) addDanglingName(key []byte) {
-	if c.report.DanglingNames++; c.report.DanglingNames <= maxListedNames {
-		c.report.FirstDanglingNames = append(c.report.FirstDanglingNames, describeName(key))
+func (r *NameReport) addDanglingName(key []byte) {
+	if r.DanglingNames++; r.DanglingNames <= maxListedNames {
+		r.FirstDanglingNames = append(r.FirstDanglingNames, describeName(key))
 	}
 }
 

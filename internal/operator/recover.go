@@ -99,8 +99,8 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	if err != nil {
 		return nil, err
 	}
-	if !directory.HasCatalogVersion(wire.CatalogVersion2) {
-		return nil, link.Errorf(link.CodeUnavailable, "recover needs catalog version %d; upgrade every coordinator first", wire.CatalogVersion2)
+	if err := requireCatalogVersion2(directory, "recover"); err != nil {
+		return nil, err
 	}
 	r := &recovery{
 		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),

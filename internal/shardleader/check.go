@@ -9,8 +9,10 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -21,6 +23,8 @@ const (
 	checkPageVolumes  = 4096
 	verifyPageVolumes = 4
 	maxPageFindings   = 1 << 16
+	// maxPageHolders bounds the absent holders that one CheckShard response names, and so its size.
+	maxPageHolders = 1 << 14
 )
 
 // CheckShard classifies the live files of a page of volumes.
@@ -41,13 +45,54 @@ func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest
 		response.NextVolumeId, volumeIDs = volumeIDs[pageSize], volumeIDs[:pageSize]
 	}
 	for _, volumeID := range volumeIDs {
-		if volume := l.Shard.GetVolume(volumeID); volume != nil && !volume.Live.IsEmpty() {
+		if volume := l.Shard.GetVolume(volumeID); volume != nil {
 			if err := l.checkVolume(ctx, volume, request, response); err != nil {
 				return nil, err
 			}
 		}
 	}
+	holderCount := 0
+	for _, finding := range response.Findings {
+		if holderCount += len(finding.AbsentCopies); holderCount > maxPageHolders {
+			finding.AbsentCopies = nil
+		}
+	}
 	return response, nil
+}
+
+// CheckFiles classifies those of the request's files that exist.
+func (l *Leader) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest) (*wire.CheckFilesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	generationsByVolume := map[uint64]seqset.Set{}
+	for _, fileID := range request.FileIds {
+		file, err := l.readFile(fileID)
+		if err != nil {
+			return nil, err
+		}
+		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			generationsByVolume[file.VolumeId] = generationsByVolume[file.VolumeId].Union(seqset.Of(file.Generation))
+		}
+	}
+	var mutex sync.Mutex
+	response := &wire.CheckFilesResponse{}
+	volumes, ctx := errgroup.WithContext(ctx)
+	volumes.SetLimit(verifyPageVolumes)
+	for volumeID, generations := range generationsByVolume {
+		volumes.Go(func() error {
+			check, err := l.inspectVolume(ctx, selectFiles(l.getVolume(volumeID), generations), request.Verify)
+			if err != nil {
+				return err
+			}
+			findings, err := l.listFindings(check, check.volume.Live.Intersect(l.getVolume(volumeID).Live), len(request.FileIds))
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.Findings = append(response.Findings, findings...)
+			return err
+		})
+	}
+	return response, volumes.Wait()
 }
 
 // CheckReferences returns the references that the shard's current state lacks.
@@ -103,16 +148,19 @@ func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []ui
 
 // checkVolume adds a volume's counts and findings to response.
 func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) error {
-	badCopies := make([]seqset.Set, len(volume.Holders))
-	if request.Verify {
-		if badCopies = l.findBadCopies(ctx, volume); ctx.Err() != nil {
-			return ctx.Err()
-		}
+	if request.SampleFraction > 0 {
+		volume = selectFiles(volume, l.drawFiles(volume.Live, request.SampleFraction))
 	}
-	problems := l.classifyFiles(volume, badCopies)
+	if volume.Live.IsEmpty() {
+		return nil
+	}
+	check, err := l.inspectVolume(ctx, volume, request.Verify)
+	if err != nil {
+		return err
+	}
 	response.FileCount += volume.Live.Count()
 	var listed seqset.Set
-	for problem, files := range problems {
+	for problem, files := range check.problems {
 		response.ProblemCounts[problem] += files.Count()
 		listed = listed.Union(files)
 	}
@@ -123,28 +171,86 @@ func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, reques
 	if volume.ID < request.AfterVolumeId || remainingCount <= 0 || listed.IsEmpty() {
 		return nil
 	}
-	files, _, err := l.readManifest(volume.ID, listed, remainingCount, unlimitedBytes)
-	names := slices.Sorted(maps.Keys(problems))
-	for _, file := range files {
-		response.Findings = append(response.Findings, &wire.Finding{
-			VolumeId: volume.ID, File: file,
-			Problems: slices.DeleteFunc(slices.Clone(names), func(problem string) bool { return !problems[problem].Contains(file.Generation) }),
-		})
-	}
+	findings, err := l.listFindings(check, listed, remainingCount)
+	response.Findings = append(response.Findings, findings...)
 	return err
 }
 
+func (l *Leader) drawFiles(files seqset.Set, fraction float64) seqset.Set {
+	var sample []uint64
+	for generation := range files.All() {
+		if l.random.Float64() < fraction {
+			sample = append(sample, generation)
+		}
+	}
+	return seqset.Of(sample...)
+}
+
+// selectFiles returns a view of volume without its other live files.
+func selectFiles(volume *catalog.Volume, files seqset.Set) *catalog.Volume {
+	view := *volume
+	view.Live = volume.Live.Intersect(files)
+	return &view
+}
+
+// volumeCheck has the files with each problem, and the bad copies by holder index.
+type volumeCheck struct {
+	volume    *catalog.Volume
+	problems  map[string]seqset.Set
+	badCopies []seqset.Set
+	// wasOnline is fixed before the verification, so that a holder that returns meanwhile does not count as verified.
+	wasOnline []bool
+}
+
+func (l *Leader) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
+	badCopies, wasOnline := make([]seqset.Set, len(volume.Holders)), make([]bool, len(volume.Holders))
+	for index := range volume.Holders {
+		wasOnline[index] = l.getClass(&volume.Holders[index]).includes(classOnline)
+	}
+	if shouldVerify {
+		badCopies = l.findBadCopies(ctx, volume, wasOnline)
+	}
+	return volumeCheck{volume, l.classifyFiles(volume, badCopies), badCopies, wasOnline}, ctx.Err()
+}
+
+// listFindings describes the first maxCount of generations.
+func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCount int) (findings []*wire.Finding, err error) {
+	files, _, err := l.readManifest(check.volume.ID, generations, maxCount, unlimitedBytes)
+	names := slices.Sorted(maps.Keys(check.problems))
+	for _, file := range files {
+		finding := &wire.Finding{
+			VolumeId: check.volume.ID, File: file,
+			Problems: slices.DeleteFunc(slices.Clone(names), func(problem string) bool { return !check.problems[problem].Contains(file.Generation) }),
+		}
+		l.Roster.Read(func(table *roster.Table) {
+			for index, holder := range check.volume.Holders {
+				switch {
+				case check.badCopies[index].Contains(file.Generation):
+					finding.BadCopyCount++
+				case !holder.HasFile(file.Generation):
+				case check.wasOnline[index]:
+					finding.GoodCopyCount++
+				default:
+					finding.AbsentCopies = append(finding.AbsentCopies, describeCopy(table, &holder))
+				}
+			}
+		})
+		findings = append(findings, finding)
+	}
+	return findings, err
+}
+
 // findBadCopies returns, by holder index, the online holders' copies that are known to be damaged or are not returned intact.
-func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume) []seqset.Set {
+func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume, isOnline []bool) []seqset.Set {
 	badCopies := make([]seqset.Set, len(volume.Holders))
 	var jobs sync.WaitGroup
 	for index, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classOnline) {
+		if isOnline[index] {
 			jobs.Go(func() {
 				copies := volume.ListCopies(&holder)
 				bad := copies.Subtract(l.listIntactCopies(ctx, volume.ID, holder.PeerID, copies))
 				bad = bad.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
-				badCopies[index] = bad.Intersect(l.getVolume(volume.ID).Live)
+				badCopies[index] = bad.Intersect(volume.Live).Intersect(l.getVolume(volume.ID).Live)
 			})
 		}
 	}

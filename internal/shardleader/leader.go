@@ -101,6 +101,7 @@ func New(config Config) *Leader {
 	if config.HasCatalogVersion == nil {
 		config.HasCatalogVersion = func(version uint32) bool { return version <= wire.CurrentCatalogVersion }
 	}
+	config.Settings = adoptCopyLimit(config.Settings, config.Shard.GetMeta().CopyLimit)
 	l := &Leader{
 		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
@@ -118,6 +119,7 @@ func New(config Config) *Leader {
 func (l *Leader) Run(ctx context.Context) {
 	l.term = ctx
 	l.history.beginTerm(ctx)
+	l.raiseCopyLimit(ctx)
 	close(l.hasStarted)
 	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
 	l.maintenance.run(ctx)

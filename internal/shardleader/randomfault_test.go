@@ -20,17 +20,25 @@ var (
 
 const (
 	faultStepCount = 400
+	stepsPerRaise  = 110
 	contentCount   = 16
 )
 
-func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) {
-	first, end := 0, *faultSeedCount
+func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) { runFaultSeeds(t, *faultSeedCount, false) }
+
+func TestRandomFaultsKeepPromisesAndConvergeWithRaisedSettings(t *testing.T) {
+	runFaultSeeds(t, *faultSeedCount/10, true)
+}
+
+func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool) {
+	first, end := 0, seedCount
 	if *faultSeed >= 0 {
 		first, end = *faultSeed, *faultSeed+1
 	}
 	for seed := first; seed < end; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
+				r.raisesSettings = raisesSettings
 				r.runSchedule()
 				// The order of goroutines varies between runs of one seed, so a failure logs its own events.
 				if *faultSeed >= 0 || r.oracle.firstViolation != nil {
@@ -57,7 +65,8 @@ type faultRun struct {
 	// returnTimes is indexed like peers, and is zero for an online peer.
 	returnTimes []time.Time
 	// faultyPeerIDs are the peers that may lie, fail or lose data.
-	faultyPeerIDs []uint64
+	faultyPeerIDs  []uint64
+	raisesSettings bool
 	// plantBug, if not nil, edits each leader's configuration.
 	plantBug func(*Config)
 }
@@ -137,6 +146,9 @@ func (r *faultRun) runSchedule() {
 		random := rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, r.seed, step))))
 		time.Sleep(drawDuration(random, pickRandom(random, []time.Duration{100 * time.Millisecond, policyHour, 2 * policyHour})))
 		chooseAction(random)(r, random)
+		if r.raisesSettings && step%stepsPerRaise == 0 {
+			r.raiseSettings(random)
+		}
 	}
 	if !r.hasViolation() {
 		r.checkConvergence()
@@ -178,7 +190,7 @@ func (r *faultRun) checkConvergence() {
 		}
 	})
 	for _, peer := range r.peers {
-		if r.countHonestGroups() < requiredGroupCount {
+		if r.countHonestGroups() < max(requiredGroupCount, int(r.settings.Floor)) {
 			r.connectPeer(peer.id)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 )
@@ -280,6 +282,17 @@ func (r *faultRun) replaceLeader(electionTime time.Duration) {
 
 func (r *faultRun) changeLeader(random *rand.Rand) {
 	r.replaceLeader(drawDuration(random, time.Second))
+}
+
+// raiseSettings does what a coordinator does when the directory's settings change.
+func (r *faultRun) raiseSettings(random *rand.Rand) {
+	settings := proto.CloneOf(r.settings)
+	*pickRandom(random, []*uint32{&settings.Target, &settings.Spare})++
+	settings.Floor = min(settings.Target, settings.Floor+random.Uint32N(2))
+	r.logEvent("the settings become {%v}", settings)
+	r.withLock(func() { r.settings, r.oracle.copyLimit = settings, settings.GetCopyLimit() })
+	r.roster.SetRedundancy(settings)
+	r.changeLeader(random)
 }
 
 // startOutage interrupts the coordinator's service beside the following steps.

@@ -13,6 +13,9 @@ import (
 // usageBatchSize is the number of volumes that GetUsage copies in one turn of the maintenance goroutine.
 const usageBatchSize = 2048
 
+// listedFilesPerVolume bounds wire.VolumeAtRisk.Files.
+const listedFilesPerVolume = 10
+
 // departureMeter estimates what a policy that replaces every departed copy at once would have copied.
 type departureMeter struct {
 	incarnation uint64
@@ -47,7 +50,8 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 	if err != nil {
 		return nil, err
 	}
-	m, usage := l.maintenance, &wire.ShardUsage{Status: status, StoredBytes: map[uint64]int64{}}
+	m := l.maintenance
+	usage := &wire.ShardUsage{Status: status, StoredBytes: map[uint64]int64{}, FilesAtRisk: map[uint64]int64{}, UnreachableFiles: map[uint64]int64{}}
 	l.Roster.Read(func(table *roster.Table) { usage.PolicyMs = table.Now.Milliseconds() })
 	err = m.inspectState(ctx, func() {
 		if m.departures.incarnation == 0 {
@@ -76,7 +80,34 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 		}
 		usage.VolumesAtRisk = wire.SelectVolumesAtRisk(usage.VolumesAtRisk)
 	}
+	for _, risk := range usage.VolumesAtRisk {
+		if err == nil {
+			err = l.addFilesAtRisk(risk)
+		}
+	}
 	return usage, err
+}
+
+// addFilesAtRisk lists the first of a volume's files that have the fewest reachable copies.
+func (l *Leader) addFilesAtRisk(risk *wire.VolumeAtRisk) error {
+	volume := l.getVolume(risk.VolumeId)
+	generations := countCopies(volume, l.getClass, classReachable).listBelow(int(risk.ReachableCopies) + 1)
+	entries, _, err := l.readManifest(volume.ID, generations, listedFilesPerVolume, unlimitedBytes)
+	for _, entry := range entries {
+		file := &wire.FileAtRisk{FileId: entry.FileId}
+		for _, holder := range volume.Holders {
+			if holder.HasFile(entry.Generation) {
+				file.PeerIds = append(file.PeerIds, holder.PeerID)
+			}
+		}
+		risk.Files = append(risk.Files, file)
+	}
+	return err
+}
+
+// FindNames returns a name in this shard for each of the request's files that has one.
+func (l *Leader) FindNames(ctx context.Context, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
+	return readCurrentState(ctx, l.Group, request, catalog.FindNames)
 }
 
 func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable coverage, floor int) {
@@ -95,6 +126,10 @@ func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable co
 			usage.StoredBytes[holder.PeerID] += estimateBytes(volume, files)
 			if risk != nil && !files.Intersect(belowFloor).IsEmpty() {
 				risk.PeerIds = append(risk.PeerIds, holder.PeerID)
+				usage.FilesAtRisk[holder.PeerID] += files.Intersect(belowFloor).Count()
+				if risk.ReachableCopies == 0 {
+					usage.UnreachableFiles[holder.PeerID] += files.Intersect(reachable.listBelow(1)).Count()
+				}
 			}
 		}
 	}

@@ -688,7 +688,8 @@ type UpdateDirectoryRequest struct {
 	CloseInvitationId uint64 `protobuf:"fixed64,11,opt,name=close_invitation_id,json=closeInvitationId,proto3" json:"close_invitation_id,omitempty"`
 	ReadmitPeerId     uint64 `protobuf:"fixed64,12,opt,name=readmit_peer_id,json=readmitPeerId,proto3" json:"readmit_peer_id,omitempty"`
 	// Makes a revoked invitation a closed one.
-	ReadmitInvitationId uint64 `protobuf:"fixed64,13,opt,name=readmit_invitation_id,json=readmitInvitationId,proto3" json:"readmit_invitation_id,omitempty"`
+	ReadmitInvitationId uint64      `protobuf:"fixed64,13,opt,name=readmit_invitation_id,json=readmitInvitationId,proto3" json:"readmit_invitation_id,omitempty"`
+	RaiseRedundancy     *Redundancy `protobuf:"bytes,20,opt,name=raise_redundancy,json=raiseRedundancy,proto3" json:"raise_redundancy,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -821,6 +822,74 @@ func (x *UpdateDirectoryRequest) GetReadmitInvitationId() uint64 {
 	return 0
 }
 
+func (x *UpdateDirectoryRequest) GetRaiseRedundancy() *Redundancy {
+	if x != nil {
+		return x.RaiseRedundancy
+	}
+	return nil
+}
+
+// Redundancy has new values for these fields of Settings. An absent field keeps its value, and a lower one is refused.
+type Redundancy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *uint32                `protobuf:"varint,1,opt,name=target,proto3,oneof" json:"target,omitempty"`
+	Spare         *uint32                `protobuf:"varint,2,opt,name=spare,proto3,oneof" json:"spare,omitempty"`
+	Floor         *uint32                `protobuf:"varint,3,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redundancy) Reset() {
+	*x = Redundancy{}
+	mi := &file_wire_directory_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redundancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redundancy) ProtoMessage() {}
+
+func (x *Redundancy) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
+func (*Redundancy) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Redundancy) GetTarget() uint32 {
+	if x != nil && x.Target != nil {
+		return *x.Target
+	}
+	return 0
+}
+
+func (x *Redundancy) GetSpare() uint32 {
+	if x != nil && x.Spare != nil {
+		return *x.Spare
+	}
+	return 0
+}
+
+func (x *Redundancy) GetFloor() uint32 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
 // ProgramVersion describes the program that a coordinator or a gateway runs.
 type ProgramVersion struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -831,7 +900,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +912,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +925,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -881,7 +950,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +962,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +975,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -954,7 +1023,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1035,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1048,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1008,7 +1077,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1089,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1102,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1106,7 +1175,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x92\x05\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd8\x05\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1123,7 +1192,16 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\x12.\n" +
 	"\x13close_invitation_id\x18\v \x01(\x06R\x11closeInvitationId\x12&\n" +
 	"\x0freadmit_peer_id\x18\f \x01(\x06R\rreadmitPeerId\x122\n" +
-	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\"9\n" +
+	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\x12D\n" +
+	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\"~\n" +
+	"\n" +
+	"Redundancy\x12\x1b\n" +
+	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
+	"\x05spare\x18\x02 \x01(\rH\x01R\x05spare\x88\x01\x01\x12\x19\n" +
+	"\x05floor\x18\x03 \x01(\rH\x02R\x05floor\x88\x01\x01B\t\n" +
+	"\a_targetB\b\n" +
+	"\x06_spareB\b\n" +
+	"\x06_floor\"9\n" +
 	"\x0eProgramVersion\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xd7\x01\n" +
 	"\vObservation\x12\x1b\n" +
@@ -1153,7 +1231,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1165,11 +1243,12 @@ var file_wire_directory_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),       // 7: holdfast.wire.BootstrapRequest
 	(*WatchDirectoryRequest)(nil),  // 8: holdfast.wire.WatchDirectoryRequest
 	(*UpdateDirectoryRequest)(nil), // 9: holdfast.wire.UpdateDirectoryRequest
-	(*ProgramVersion)(nil),         // 10: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 11: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 12: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 13: holdfast.wire.ImportHistoryRequest
-	(*PeerSpec)(nil),               // 14: holdfast.wire.PeerSpec
+	(*Redundancy)(nil),             // 10: holdfast.wire.Redundancy
+	(*ProgramVersion)(nil),         // 11: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 12: holdfast.wire.Observation
+	(*PeerRecord)(nil),             // 13: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 14: holdfast.wire.ImportHistoryRequest
+	(*PeerSpec)(nil),               // 15: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
@@ -1181,14 +1260,15 @@ var file_wire_directory_proto_depIdxs = []int32{
 	3,  // 6: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
 	5,  // 7: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
 	2,  // 8: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	12, // 9: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	14, // 10: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	11, // 11: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 9: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	13, // 10: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	15, // 11: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	12, // 12: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1197,13 +1277,14 @@ func file_wire_directory_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
+	file_wire_directory_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,10 +97,13 @@ var (
 	WatchNames = link.Method[WatchNamesRequest, WatchNamesResponse]{ID: 153, Name: "WatchNames"}
 )
 
-// Methods that the dashboard calls: two on any coordinator, one on a shard's leader, and one on a gateway.
+// Methods for monitoring. Any coordinator serves the pages, a gateway GetPeerReads and GetGatewayStatus, and a shard's leader the rest.
 var (
-	ReadRosterPage  = link.Method[RosterPageRequest, RosterPage]{ID: 190, Name: "ReadRosterPage"}
-	ReadHistoryPage = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
-	GetShardUsage   = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
-	GetPeerReads    = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
+	ReadRosterPage   = link.Method[RosterPageRequest, RosterPage]{ID: 190, Name: "ReadRosterPage"}
+	ReadHistoryPage  = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
+	GetShardUsage    = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
+	GetPeerReads     = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
+	GetGatewayStatus = link.Method[Empty, GatewayStatus]{ID: 194, Name: "GetGatewayStatus"}
+	FindNames        = link.Method[FindNamesRequest, FindNamesResponse]{ID: 195, Name: "FindNames"}
+	CheckFiles       = link.Method[CheckFilesRequest, CheckFilesResponse]{ID: 196, Name: "CheckFiles"}
 )

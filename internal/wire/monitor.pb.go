@@ -403,8 +403,11 @@ type ShardUsage struct {
 	StoredBytes map[uint64]int64 `protobuf:"bytes,5,rep,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The volumes with the fewest reachable copies, among those with files below floor.
 	VolumesAtRisk []*VolumeAtRisk `protobuf:"bytes,6,rep,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By peer ID, the peer's files that are below floor, and those of them without a reachable copy.
+	FilesAtRisk      map[uint64]int64 `protobuf:"bytes,7,rep,name=files_at_risk,json=filesAtRisk,proto3" json:"files_at_risk,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UnreachableFiles map[uint64]int64 `protobuf:"bytes,8,rep,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -479,6 +482,20 @@ func (x *ShardUsage) GetVolumesAtRisk() []*VolumeAtRisk {
 	return nil
 }
 
+func (x *ShardUsage) GetFilesAtRisk() map[uint64]int64 {
+	if x != nil {
+		return x.FilesAtRisk
+	}
+	return nil
+}
+
+func (x *ShardUsage) GetUnreachableFiles() map[uint64]int64 {
+	if x != nil {
+		return x.UnreachableFiles
+	}
+	return nil
+}
+
 type VolumeAtRisk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -486,8 +503,10 @@ type VolumeAtRisk struct {
 	FileCount       int64    `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	ReachableCopies int64    `protobuf:"varint,3,opt,name=reachable_copies,json=reachableCopies,proto3" json:"reachable_copies,omitempty"`
 	PeerIds         []uint64 `protobuf:"fixed64,4,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first few files that have reachable_copies.
+	Files         []*FileAtRisk `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeAtRisk) Reset() {
@@ -548,6 +567,217 @@ func (x *VolumeAtRisk) GetPeerIds() []uint64 {
 	return nil
 }
 
+func (x *VolumeAtRisk) GetFiles() []*FileAtRisk {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type FileAtRisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	PeerIds       []uint64               `protobuf:"fixed64,2,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileAtRisk) Reset() {
+	*x = FileAtRisk{}
+	mi := &file_wire_monitor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileAtRisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileAtRisk) ProtoMessage() {}
+
+func (x *FileAtRisk) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileAtRisk.ProtoReflect.Descriptor instead.
+func (*FileAtRisk) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FileAtRisk) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+func (x *FileAtRisk) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
+// FindNamesRequest searches a bounded number of a shard's objects for those of some files.
+type FindNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileIds       [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNamesRequest) Reset() {
+	*x = FindNamesRequest{}
+	mi := &file_wire_monitor_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNamesRequest) ProtoMessage() {}
+
+func (x *FindNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNamesRequest.ProtoReflect.Descriptor instead.
+func (*FindNamesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindNamesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindNamesRequest) GetFileIds() [][]byte {
+	if x != nil {
+		return x.FileIds
+	}
+	return nil
+}
+
+// ObjectFileID decodes one field of an ObjectRecord.
+type ObjectFileID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileId        []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectFileID) Reset() {
+	*x = ObjectFileID{}
+	mi := &file_wire_monitor_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectFileID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectFileID) ProtoMessage() {}
+
+func (x *ObjectFileID) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectFileID.ProtoReflect.Descriptor instead.
+func (*ObjectFileID) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ObjectFileID) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+type FindNamesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each file's first name as BUCKET/KEY, by index in file_ids.
+	Names map[uint32][]byte `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// True when the search ended before the shard's last object.
+	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNamesResponse) Reset() {
+	*x = FindNamesResponse{}
+	mi := &file_wire_monitor_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNamesResponse) ProtoMessage() {}
+
+func (x *FindNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNamesResponse.ProtoReflect.Descriptor instead.
+func (*FindNamesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindNamesResponse) GetNames() map[uint32][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *FindNamesResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
 // PeerReads counts the successful fetches for clients' reads since the gateway started. The lists are parallel.
 type PeerReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -560,7 +790,7 @@ type PeerReads struct {
 
 func (x *PeerReads) Reset() {
 	*x = PeerReads{}
-	mi := &file_wire_monitor_proto_msgTypes[8]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +802,7 @@ func (x *PeerReads) String() string {
 func (*PeerReads) ProtoMessage() {}
 
 func (x *PeerReads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[8]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +815,7 @@ func (x *PeerReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReads.ProtoReflect.Descriptor instead.
 func (*PeerReads) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{8}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerReads) GetPeerIds() []uint64 {
@@ -607,6 +837,190 @@ func (x *PeerReads) GetReadBytes() []int64 {
 		return x.ReadBytes
 	}
 	return nil
+}
+
+// ReadTotals counts one gateway's reads for clients over some time.
+type ReadTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Successful reads by duration. wire.GetLatencyBound gives each element's upper bound.
+	LatencyCounts []int64 `protobuf:"varint,1,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	// Successful reads that passed their deadline.
+	LateCount   int64 `protobuf:"varint,2,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	FailedCount int64 `protobuf:"varint,3,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	ServedBytes int64 `protobuf:"varint,4,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
+	// Bytes from peers for reads, those of other gateways included, and for repair and audits.
+	FetchedBytes  int64 `protobuf:"varint,5,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
+	CopiedBytes   int64 `protobuf:"varint,6,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadTotals) Reset() {
+	*x = ReadTotals{}
+	mi := &file_wire_monitor_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadTotals) ProtoMessage() {}
+
+func (x *ReadTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadTotals.ProtoReflect.Descriptor instead.
+func (*ReadTotals) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadTotals) GetLatencyCounts() []int64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
+}
+
+func (x *ReadTotals) GetLateCount() int64 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+func (x *ReadTotals) GetFailedCount() int64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *ReadTotals) GetServedBytes() int64 {
+	if x != nil {
+		return x.ServedBytes
+	}
+	return 0
+}
+
+func (x *ReadTotals) GetFetchedBytes() int64 {
+	if x != nil {
+		return x.FetchedBytes
+	}
+	return 0
+}
+
+func (x *ReadTotals) GetCopiedBytes() int64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+// GatewayStatus has a size that depends on neither peers nor gateways.
+type GatewayStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reads of the last recent_ms, which is about a minute.
+	Recent   *ReadTotals `protobuf:"bytes,1,opt,name=recent,proto3" json:"recent,omitempty"`
+	RecentMs int64       `protobuf:"varint,2,opt,name=recent_ms,json=recentMs,proto3" json:"recent_ms,omitempty"`
+	// Reads in each minute of the last hour, the newest first. The lists are parallel.
+	TimelyCounts []int64 `protobuf:"varint,3,rep,packed,name=timely_counts,json=timelyCounts,proto3" json:"timely_counts,omitempty"`
+	MissedCounts []int64 `protobuf:"varint,4,rep,packed,name=missed_counts,json=missedCounts,proto3" json:"missed_counts,omitempty"`
+	IsReady      bool    `protobuf:"varint,5,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	IsSlow       bool    `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// Unix time at which the HTTPS certificate expires; zero without one.
+	CertificateExpiryMs int64 `protobuf:"varint,7,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *GatewayStatus) Reset() {
+	*x = GatewayStatus{}
+	mi := &file_wire_monitor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayStatus) ProtoMessage() {}
+
+func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
+func (*GatewayStatus) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GatewayStatus) GetRecent() *ReadTotals {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetRecentMs() int64 {
+	if x != nil {
+		return x.RecentMs
+	}
+	return 0
+}
+
+func (x *GatewayStatus) GetTimelyCounts() []int64 {
+	if x != nil {
+		return x.TimelyCounts
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetMissedCounts() []int64 {
+	if x != nil {
+		return x.MissedCounts
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetCertificateExpiryMs() int64 {
+	if x != nil {
+		return x.CertificateExpiryMs
+	}
+	return 0
 }
 
 var File_wire_monitor_proto protoreflect.FileDescriptor
@@ -641,7 +1055,7 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\x11ShardUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\xfa\x02\n" +
+	"totalsOnly\"\xad\x05\n" +
 	"\n" +
 	"ShardUsage\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.holdfast.wire.ShardStatusR\x06status\x12\x1b\n" +
@@ -649,22 +1063,64 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0edeparted_bytes\x18\x04 \x01(\x03R\rdepartedBytes\x12M\n" +
 	"\fstored_bytes\x18\x05 \x03(\v2*.holdfast.wire.ShardUsage.StoredBytesEntryR\vstoredBytes\x12C\n" +
-	"\x0fvolumes_at_risk\x18\x06 \x03(\v2\x1b.holdfast.wire.VolumeAtRiskR\rvolumesAtRisk\x1a>\n" +
+	"\x0fvolumes_at_risk\x18\x06 \x03(\v2\x1b.holdfast.wire.VolumeAtRiskR\rvolumesAtRisk\x12N\n" +
+	"\rfiles_at_risk\x18\a \x03(\v2*.holdfast.wire.ShardUsage.FilesAtRiskEntryR\vfilesAtRisk\x12\\\n" +
+	"\x11unreachable_files\x18\b \x03(\v2/.holdfast.wire.ShardUsage.UnreachableFilesEntryR\x10unreachableFiles\x1a>\n" +
 	"\x10StoredBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
+	"\x10FilesAtRiskEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aC\n" +
+	"\x15UnreachableFilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x01\n" +
 	"\fVolumeAtRisk\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x03R\tfileCount\x12)\n" +
 	"\x10reachable_copies\x18\x03 \x01(\x03R\x0freachableCopies\x12\x19\n" +
-	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\"f\n" +
+	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12/\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.holdfast.wire.FileAtRiskR\x05files\"@\n" +
+	"\n" +
+	"FileAtRisk\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x19\n" +
+	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"C\n" +
+	"\x10FindNamesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"'\n" +
+	"\fObjectFileID\x12\x17\n" +
+	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\xb3\x01\n" +
+	"\x11FindNamesResponse\x12A\n" +
+	"\x05names\x18\x01 \x03(\v2+.holdfast.wire.FindNamesResponse.NamesEntryR\x05names\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x1a8\n" +
+	"\n" +
+	"NamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"f\n" +
 	"\tPeerReads\x12\x19\n" +
 	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\x12\x1f\n" +
 	"\vread_counts\x18\x02 \x03(\x03R\n" +
 	"readCounts\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x03(\x03R\treadBytesB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"read_bytes\x18\x03 \x03(\x03R\treadBytes\"\xe0\x01\n" +
+	"\n" +
+	"ReadTotals\x12%\n" +
+	"\x0elatency_counts\x18\x01 \x03(\x03R\rlatencyCounts\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x02 \x01(\x03R\tlateCount\x12!\n" +
+	"\ffailed_count\x18\x03 \x01(\x03R\vfailedCount\x12!\n" +
+	"\fserved_bytes\x18\x04 \x01(\x03R\vservedBytes\x12#\n" +
+	"\rfetched_bytes\x18\x05 \x01(\x03R\ffetchedBytes\x12!\n" +
+	"\fcopied_bytes\x18\x06 \x01(\x03R\vcopiedBytes\"\x91\x02\n" +
+	"\rGatewayStatus\x121\n" +
+	"\x06recent\x18\x01 \x01(\v2\x19.holdfast.wire.ReadTotalsR\x06recent\x12\x1b\n" +
+	"\trecent_ms\x18\x02 \x01(\x03R\brecentMs\x12#\n" +
+	"\rtimely_counts\x18\x03 \x03(\x03R\ftimelyCounts\x12#\n" +
+	"\rmissed_counts\x18\x04 \x03(\x03R\fmissedCounts\x12\x19\n" +
+	"\bis_ready\x18\x05 \x01(\bR\aisReady\x12\x17\n" +
+	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x122\n" +
+	"\x15certificate_expiry_ms\x18\a \x01(\x03R\x13certificateExpiryMsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_monitor_proto_rawDescOnce sync.Once
@@ -678,7 +1134,7 @@ func file_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_wire_monitor_proto_rawDescData
 }
 
-var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_monitor_proto_goTypes = []any{
 	(*RosterPageRequest)(nil),  // 0: holdfast.wire.RosterPageRequest
 	(*RosterPage)(nil),         // 1: holdfast.wire.RosterPage
@@ -688,22 +1144,36 @@ var file_wire_monitor_proto_goTypes = []any{
 	(*ShardUsageRequest)(nil),  // 5: holdfast.wire.ShardUsageRequest
 	(*ShardUsage)(nil),         // 6: holdfast.wire.ShardUsage
 	(*VolumeAtRisk)(nil),       // 7: holdfast.wire.VolumeAtRisk
-	(*PeerReads)(nil),          // 8: holdfast.wire.PeerReads
-	nil,                        // 9: holdfast.wire.ShardUsage.StoredBytesEntry
-	(*PeerSpec)(nil),           // 10: holdfast.wire.PeerSpec
-	(*ShardStatus)(nil),        // 11: holdfast.wire.ShardStatus
+	(*FileAtRisk)(nil),         // 8: holdfast.wire.FileAtRisk
+	(*FindNamesRequest)(nil),   // 9: holdfast.wire.FindNamesRequest
+	(*ObjectFileID)(nil),       // 10: holdfast.wire.ObjectFileID
+	(*FindNamesResponse)(nil),  // 11: holdfast.wire.FindNamesResponse
+	(*PeerReads)(nil),          // 12: holdfast.wire.PeerReads
+	(*ReadTotals)(nil),         // 13: holdfast.wire.ReadTotals
+	(*GatewayStatus)(nil),      // 14: holdfast.wire.GatewayStatus
+	nil,                        // 15: holdfast.wire.ShardUsage.StoredBytesEntry
+	nil,                        // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
+	nil,                        // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
+	nil,                        // 18: holdfast.wire.FindNamesResponse.NamesEntry
+	(*PeerSpec)(nil),           // 19: holdfast.wire.PeerSpec
+	(*ShardStatus)(nil),        // 20: holdfast.wire.ShardStatus
 }
 var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.RosterPage.rows:type_name -> holdfast.wire.RosterRow
-	10, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
-	11, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
-	9,  // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
+	19, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
+	20, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
+	15, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
 	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	16, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
+	17, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
+	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
+	18, // 8: holdfast.wire.FindNamesResponse.names:type_name -> holdfast.wire.FindNamesResponse.NamesEntry
+	13, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_monitor_proto_init() }
@@ -719,7 +1189,7 @@ func file_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_monitor_proto_rawDesc), len(file_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

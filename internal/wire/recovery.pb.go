@@ -875,9 +875,11 @@ type CheckShardRequest struct {
 	AfterGeneration uint64 `protobuf:"varint,4,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	MaxFindings     uint32 `protobuf:"varint,5,opt,name=max_findings,json=maxFindings,proto3" json:"max_findings,omitempty"`
 	// True reads back every copy on an online peer.
-	Verify        bool `protobuf:"varint,6,opt,name=verify,proto3" json:"verify,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verify bool `protobuf:"varint,6,opt,name=verify,proto3" json:"verify,omitempty"`
+	// When positive, each file is checked with this probability. Release 1 checks them all.
+	SampleFraction float64 `protobuf:"fixed64,7,opt,name=sample_fraction,json=sampleFraction,proto3" json:"sample_fraction,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckShardRequest) Reset() {
@@ -952,6 +954,13 @@ func (x *CheckShardRequest) GetVerify() bool {
 	return false
 }
 
+func (x *CheckShardRequest) GetSampleFraction() float64 {
+	if x != nil {
+		return x.SampleFraction
+	}
+	return 0
+}
+
 type CheckShardResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FileCount int64                  `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
@@ -1023,10 +1032,15 @@ func (x *CheckShardResponse) GetNextVolumeId() uint64 {
 }
 
 type Finding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	File          *FileEntry             `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Problems      []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	File     *FileEntry             `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Problems []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The holders on record that are not online.
+	AbsentCopies []*Copy `protobuf:"bytes,4,rep,name=absent_copies,json=absentCopies,proto3" json:"absent_copies,omitempty"`
+	// Copies on online peers, without and with a known fault.
+	GoodCopyCount uint32 `protobuf:"varint,5,opt,name=good_copy_count,json=goodCopyCount,proto3" json:"good_copy_count,omitempty"`
+	BadCopyCount  uint32 `protobuf:"varint,6,opt,name=bad_copy_count,json=badCopyCount,proto3" json:"bad_copy_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1096,134 @@ func (x *Finding) GetProblems() []string {
 	return nil
 }
 
+func (x *Finding) GetAbsentCopies() []*Copy {
+	if x != nil {
+		return x.AbsentCopies
+	}
+	return nil
+}
+
+func (x *Finding) GetGoodCopyCount() uint32 {
+	if x != nil {
+		return x.GoodCopyCount
+	}
+	return 0
+}
+
+func (x *Finding) GetBadCopyCount() uint32 {
+	if x != nil {
+		return x.BadCopyCount
+	}
+	return 0
+}
+
+// CheckFilesRequest classifies the given files.
+type CheckFilesRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileIds [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	// True reads back every copy on an online peer.
+	Verify        bool `protobuf:"varint,3,opt,name=verify,proto3" json:"verify,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckFilesRequest) Reset() {
+	*x = CheckFilesRequest{}
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckFilesRequest) ProtoMessage() {}
+
+func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
+func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CheckFilesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CheckFilesRequest) GetFileIds() [][]byte {
+	if x != nil {
+		return x.FileIds
+	}
+	return nil
+}
+
+func (x *CheckFilesRequest) GetVerify() bool {
+	if x != nil {
+		return x.Verify
+	}
+	return false
+}
+
+// CheckFilesResponse has one finding for each distinct file that exists, even without a problem, in any order.
+type CheckFilesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Findings      []*Finding             `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckFilesResponse) Reset() {
+	*x = CheckFilesResponse{}
+	mi := &file_wire_recovery_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckFilesResponse) ProtoMessage() {}
+
+func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
+func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CheckFilesResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 // CheckReferencesRequest asks which references the shard's files lack.
 type CheckReferencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,7 +1235,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1247,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1260,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1144,7 +1286,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1298,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1311,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1190,7 +1332,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1344,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1357,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1244,7 +1386,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1398,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1411,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorStatus) GetHasRoster() bool {
@@ -1301,7 +1443,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1455,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1468,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1374,7 +1516,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1528,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1541,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1418,7 +1560,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1572,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1585,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1457,7 +1599,7 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"e\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"e\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
@@ -1518,14 +1660,15 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x0fduplicate_count\x18\x03 \x01(\x03R\x0eduplicateCount\x12!\n" +
 	"\fmerged_count\x18\x04 \x01(\x03R\vmergedCount\x123\n" +
 	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
-	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\"\xdf\x01\n" +
+	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\"\x88\x02\n" +
 	"\x11CheckShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x06R\rfirstVolumeId\x12&\n" +
 	"\x0fafter_volume_id\x18\x03 \x01(\x06R\rafterVolumeId\x12)\n" +
 	"\x10after_generation\x18\x04 \x01(\x04R\x0fafterGeneration\x12!\n" +
 	"\fmax_findings\x18\x05 \x01(\rR\vmaxFindings\x12\x16\n" +
-	"\x06verify\x18\x06 \x01(\bR\x06verify\"\xac\x02\n" +
+	"\x06verify\x18\x06 \x01(\bR\x06verify\x12'\n" +
+	"\x0fsample_fraction\x18\a \x01(\x01R\x0esampleFraction\"\xac\x02\n" +
 	"\x12CheckShardResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12[\n" +
@@ -1534,11 +1677,20 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x0enext_volume_id\x18\x04 \x01(\x06R\fnextVolumeId\x1a@\n" +
 	"\x12ProblemCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf8\x01\n" +
 	"\aFinding\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"l\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\x128\n" +
+	"\rabsent_copies\x18\x04 \x03(\v2\x13.holdfast.wire.CopyR\fabsentCopies\x12&\n" +
+	"\x0fgood_copy_count\x18\x05 \x01(\rR\rgoodCopyCount\x12$\n" +
+	"\x0ebad_copy_count\x18\x06 \x01(\rR\fbadCopyCount\"\\\n" +
+	"\x11CheckFilesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\x12\x16\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\"H\n" +
+	"\x12CheckFilesResponse\x122\n" +
+	"\bfindings\x18\x01 \x03(\v2\x16.holdfast.wire.FindingR\bfindings\"l\n" +
 	"\x16CheckReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\n" +
@@ -1578,7 +1730,7 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),            // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),              // 1: holdfast.wire.StateChunk
@@ -1597,44 +1749,49 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*CheckShardRequest)(nil),       // 14: holdfast.wire.CheckShardRequest
 	(*CheckShardResponse)(nil),      // 15: holdfast.wire.CheckShardResponse
 	(*Finding)(nil),                 // 16: holdfast.wire.Finding
-	(*CheckReferencesRequest)(nil),  // 17: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil), // 18: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),        // 19: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),       // 20: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),           // 21: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),        // 22: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),       // 23: holdfast.wire.FindPeersResponse
-	nil,                             // 24: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                             // 25: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),               // 26: holdfast.wire.Directory
-	(*FileEntry)(nil),               // 27: holdfast.wire.FileEntry
-	(*FileReference)(nil),           // 28: holdfast.wire.FileReference
-	(*GroupMembers)(nil),            // 29: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),              // 30: holdfast.wire.PeerRecord
+	(*CheckFilesRequest)(nil),       // 17: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),      // 18: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),  // 19: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil), // 20: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),        // 21: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),       // 22: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),           // 23: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),        // 24: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),       // 25: holdfast.wire.FindPeersResponse
+	nil,                             // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                             // 27: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),               // 28: holdfast.wire.Directory
+	(*FileEntry)(nil),               // 29: holdfast.wire.FileEntry
+	(*Copy)(nil),                    // 30: holdfast.wire.Copy
+	(*FileReference)(nil),           // 31: holdfast.wire.FileReference
+	(*GroupMembers)(nil),            // 32: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),              // 33: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	26, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	28, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	26, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	27, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	27, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	28, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	29, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	29, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
 	12, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	24, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	27, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	25, // 8: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	26, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	29, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	27, // 8: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
 	16, // 9: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	27, // 10: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	28, // 11: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	19, // 12: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	21, // 13: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	29, // 14: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	30, // 15: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	11, // 16: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	29, // 10: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	30, // 11: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	16, // 12: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	31, // 13: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	21, // 14: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	23, // 15: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	32, // 16: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	33, // 17: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	11, // 18: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -1645,13 +1802,14 @@ func file_wire_recovery_proto_init() {
 	file_wire_directory_proto_init()
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
+	file_wire_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

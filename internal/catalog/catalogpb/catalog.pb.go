@@ -660,6 +660,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Batch
 	//	*ShardCommand_EvictCopies
 	//	*ShardCommand_PurgeRecords
+	//	*ShardCommand_RaiseCopyLimit
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -819,6 +820,15 @@ func (x *ShardCommand) GetPurgeRecords() *PurgeRecords {
 	return nil
 }
 
+func (x *ShardCommand) GetRaiseCopyLimit() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_RaiseCopyLimit); ok {
+			return x.RaiseCopyLimit
+		}
+	}
+	return 0
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -868,12 +878,17 @@ type ShardCommand_Batch struct {
 }
 
 type ShardCommand_EvictCopies struct {
-	// These two need catalog version 2.
+	// These three need catalog version 2.
 	EvictCopies *EvictCopies `protobuf:"bytes,9,opt,name=evict_copies,json=evictCopies,proto3,oneof"`
 }
 
 type ShardCommand_PurgeRecords struct {
 	PurgeRecords *PurgeRecords `protobuf:"bytes,10,opt,name=purge_records,json=purgeRecords,proto3,oneof"`
+}
+
+type ShardCommand_RaiseCopyLimit struct {
+	// The new ShardMeta.copy_limit. A lower value has no effect.
+	RaiseCopyLimit uint32 `protobuf:"varint,20,opt,name=raise_copy_limit,json=raiseCopyLimit,proto3,oneof"`
 }
 
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
@@ -901,6 +916,8 @@ func (*ShardCommand_Batch) isShardCommand_Command() {}
 func (*ShardCommand_EvictCopies) isShardCommand_Command() {}
 
 func (*ShardCommand_PurgeRecords) isShardCommand_Command() {}
+
+func (*ShardCommand_RaiseCopyLimit) isShardCommand_Command() {}
 
 // CommandBatch applies commands in order. Each is accepted or rejected by itself.
 type CommandBatch struct {
@@ -2008,7 +2025,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"unreserved\x18\t \x01(\fR\n" +
 	"unreserved\x12\x16\n" +
 	"\x06fenced\x18\n" +
-	" \x01(\bR\x06fenced\"\x82\a\n" +
+	" \x01(\bR\x06fenced\"\xae\a\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2024,7 +2041,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x05batch\x18\b \x01(\v2\x1e.holdfast.catalog.CommandBatchH\x00R\x05batch\x12B\n" +
 	"\fevict_copies\x18\t \x01(\v2\x1d.holdfast.catalog.EvictCopiesH\x00R\vevictCopies\x12E\n" +
 	"\rpurge_records\x18\n" +
-	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecordsB\t\n" +
+	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecords\x12*\n" +
+	"\x10raise_copy_limit\x18\x14 \x01(\rH\x00R\x0eraiseCopyLimitB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xcc\x01\n" +
@@ -2215,6 +2233,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_Batch)(nil),
 		(*ShardCommand_EvictCopies)(nil),
 		(*ShardCommand_PurgeRecords)(nil),
+		(*ShardCommand_RaiseCopyLimit)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[17].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),

@@ -17,6 +17,9 @@ export const createEmpty = (text, tone = "") => createHTML("p", { class: `empty 
 export const createSwatch = (tone) => createHTML("span", { class: `swatch ${tone}` });
 export const createLegend = (series) =>
   createHTML("div", { class: "legend" }, series.map(({ name, tone }) => createHTML("span", { title: name }, createSwatch(tone), name)));
+export const createRow = (attributes, cells) => createHTML("tr", attributes, cells.map((cell) => createHTML("td", {}, cell)));
+export const createTile = (label, value, detail, tone = "") =>
+  createHTML("div", { class: `card ${tone}` }, createNote(label), createHTML("strong", {}, value), createNote(detail));
 
 export function createTable(headings, rows) {
   const header = createHTML("tr", {}, headings.map((heading) => createHTML("th", { scope: "col" }, heading)));
@@ -27,6 +30,8 @@ export const sumValues = (values) => values.reduce((total, value) => total + val
 export const formatCount = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
 export const formatCompact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+export const formatShare = (fraction) => fraction.toLocaleString("en-US", { style: "percent", maximumSignificantDigits: fraction < 0.1 ? 2 : 3 });
+export const formatLatency = (ms) => (ms === null ? "–" : ms < 1000 ? `≤ ${ms} ms` : `≤ ${Math.ceil(ms / 100) / 10} s`);
 export const formatQuantity = (count, noun, plural = `${noun}s`) => `${formatCount(count)} ${count === 1 ? noun : plural}`;
 
 export function formatBytes(bytes) {

@@ -1,10 +1,14 @@
-// Sign-in, polling and controls. The token lives only in this module: no cookie, storage or URL holds it, so no other
-// page of the gateway's origin can use it.
-import { createEmpty, formatCount, formatTime } from "./dom.js";
+// Sign-in, polling and controls. The token is kept in this page's history entry, which survives a reload. No cookie,
+// storage or URL holds it, so other pages of the gateway's origin do not receive it.
+import { createEmpty, createHTML, formatCount, formatTime } from "./dom.js";
 import * as panels from "./panels.js";
+import { listReadConditions, renderGateways, renderReadChart, renderReadTiles } from "./reads.js";
 
 const refreshIntervalMs = 5000;
 const requestTimeoutMs = 30000;
+// A working gateway answers for the reads within 2 s, whatever else is down, so this poll detects one that hangs.
+const readsIntervalMs = 2500;
+const readsTimeoutMs = 4000;
 const searchDelayMs = 150;
 const pageSize = 10;
 // With more churn groups than this, the few that a chart can name say little, so it starts with time zones.
@@ -18,9 +22,9 @@ let selectedID = "";
 const results = {};
 const controllers = {};
 
-async function fetchJSON(path, parameters, signal) {
+async function fetchJSON(path, parameters, signal, timeoutMs = requestTimeoutMs) {
   const response = await fetch(`api/${path}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.any([AbortSignal.timeout(requestTimeoutMs), signal ?? []].flat()),
+    headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal ?? []].flat()),
   }).catch(() => { throw new Error("the gateway did not answer"); });
   const body = await response.json().catch(() => null);
   if (response.ok && body) return body;
@@ -41,18 +45,49 @@ function drawPanel(id, resource, render) {
 
 const drawTiles = () => drawPanel("tiles", "overview", (_, overview) => panels.renderTiles(overview, results.repair?.data));
 
+const drawReadTiles = () => drawPanel("read-tiles", "reads", (_, reads) => renderReadTiles(reads, results.overview?.data));
+
+function drawRisks() {
+  if (results.overview) drawPanel("risks", results.overview.error ? "overview" : "risks", (_, risks) => panels.renderRisks(risks, results.overview.data, showPeer));
+}
+
+// Shows every condition, the critical ones first. "Healthy" needs both the reads and the overview.
+function drawHealth() {
+  const { reads, overview } = results;
+  const conditions = [
+    ...(reads?.error ? [["critical", `Figures may be out of date: ${reads.error.message}`]] : reads ? listReadConditions(reads.data, overview?.data) : []),
+    ...(overview?.error ? [["critical", "The state of the files is not available"]] : overview ? panels.listStorageConditions(overview.data) : []),
+  ].sort(([a], [b]) => (b === "critical") - (a === "critical"));
+  if (!conditions.length) conditions.push(reads && overview ? ["good", "Healthy: reads in time, all files readable, uploads accepted"] : ["", "Loading…"]);
+  getElement("health").replaceChildren(...conditions.map(([tone, text]) => createHTML("p", { class: tone }, text)));
+}
+
 const resources = {
+  reads: {
+    getRequest: () => ["reads", {}],
+    timeoutMs: readsTimeoutMs,
+    draw() {
+      drawHealth();
+      drawReadTiles();
+      drawPanel("gateways", "reads", renderGateways);
+      drawPanel("read-chart", "reads", renderReadChart);
+    },
+  },
   overview: {
     getRequest: () => ["overview", {}],
     draw({ data, error }) {
-      const [tone, text] = error ? ["critical", "The cluster's state is not available"] : panels.assessHealth(data);
-      Object.assign(getElement("health"), { className: tone, textContent: text });
+      drawHealth();
       getElement("clock").textContent = error ? "" : `${data.is_replay ? "Trace time " : ""}${formatTime(data.time_ms / 1000)}`;
+      drawReadTiles();
       drawTiles();
       drawPanel("copies", "overview", panels.renderCopies);
       drawPanel("load", "overview", panels.renderLoad);
-      drawPanel("risks", "overview", (_, overview) => panels.renderRisks(overview, selectPeer));
+      drawRisks();
     },
+  },
+  risks: {
+    getRequest: () => ["risks", {}],
+    draw() { drawRisks(); drawPanel("volunteers", "risks", (_, risks) => panels.renderVolunteers(risks, showPeer)); },
   },
   online: {
     getRequest: () => ["online", { range: getElement("range").value, group: getElement("group").value }],
@@ -65,9 +100,10 @@ const resources = {
   peers: {
     getRequest: () => ["peers", { search: getElement("search").value, state: getElement("state").value, sort: getElement("sort").value, offset, limit: pageSize }],
     draw({ data }) {
+      if (offset > 0 && offset >= data?.match_count) return loadPeerPage(Math.floor((data.match_count - 1) / pageSize) * pageSize);
       if (!selectedID && data?.peers.length) return selectPeer(data.peers[0].peer_id);
       if (!selectedID) getElement("uptime").replaceChildren(createEmpty("No peer is selected."));
-      drawPanel("peers", "peers", (_, page) => panels.renderPeers(page, selectedID, selectPeer));
+      drawPanel("peers", "peers", (_, page) => panels.renderPeers(page, selectedID, showPeer));
       getElement("page").textContent = data?.peers.length ? `${formatCount(offset + 1)}–${formatCount(offset + data.peers.length)} of ${formatCount(data.match_count)}` : "";
       getElement("previous").disabled = offset === 0;
       getElement("next").disabled = !data || offset + pageSize >= data.match_count;
@@ -85,16 +121,32 @@ async function loadResource(name) {
   if (!request) return;
   controllers[name]?.abort();
   const { signal } = (controllers[name] = new AbortController());
-  const result = await fetchJSON(...request, signal).then((data) => ({ data }), (error) => ({ error }));
+  const result = await fetchJSON(...request, signal, resources[name].timeoutMs).then((data) => ({ data }), (error) => ({ error }));
   if (signal.aborted) return;
   delete controllers[name];
-  if (result.error?.status === 401) return location.reload();
+  if (result.error?.status === 401) return signOut();
   results[name] = result;
   resources[name].draw(result);
 }
 
+function refreshResource(name) {
+  if (!document.hidden && !controllers[name]) return loadResource(name);
+}
+
+// A browser opens six HTTP/1.1 connections to a host. At most five are used here, so that the reads never wait for one.
 function refreshResources() {
-  if (!document.hidden) Object.keys(resources).filter((name) => !controllers[name]).forEach(loadResource);
+  ["reads", "online", "repair", "peers", "uptime"].forEach(refreshResource);
+  refreshResource("overview")?.then(() => refreshResource("risks"));
+}
+
+function signOut() {
+  history.replaceState(null, "");
+  location.reload();
+}
+
+function showPeer(peerID) {
+  selectPeer(peerID);
+  getElement("uptime").parentElement.scrollIntoView({ block: "nearest" });
 }
 
 function selectPeer(peerID) {
@@ -108,14 +160,14 @@ function loadPeerPage(newOffset) {
   loadResource("peers");
 }
 
-getElement("login").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  token = getElement("token").value.trim();
+async function signIn(enteredToken) {
+  token = enteredToken;
   getElement("sign-in").disabled = true;
   // Any failure but a refused token is shown in the panels.
   const isRefused = !/^[!-~]+$/.test(token) || await fetchJSON("overview", {}).then((overview) => {
     if (overview.churn_group_count > maxDefaultChurnGroups) getElement("group").value = "time_zone";
   }, (error) => error.status === 401);
+  history.replaceState(isRefused ? null : { token }, "");
   if (isRefused) {
     getElement("sign-in").disabled = false;
     getElement("login-error").textContent = "The token is invalid or revoked.";
@@ -125,8 +177,15 @@ getElement("login").addEventListener("submit", async (event) => {
   getElement("dashboard").hidden = false;
   refreshResources();
   setInterval(refreshResources, refreshIntervalMs);
+  setInterval(refreshResource, readsIntervalMs, "reads");
   document.addEventListener("visibilitychange", refreshResources);
+}
+
+getElement("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(getElement("token").value.trim());
 });
+if (history.state?.token) signIn(history.state.token);
 
 let searchTimer;
 getElement("search").addEventListener("input", () => {
@@ -138,5 +197,5 @@ getElement("previous").addEventListener("click", () => loadPeerPage(offset - pag
 getElement("next").addEventListener("click", () => loadPeerPage(offset + pageSize));
 getElement("group").addEventListener("change", () => loadResource("online"));
 getElement("range").addEventListener("change", () => ["online", "repair"].forEach(loadResource));
-getElement("sign-out").addEventListener("click", () => location.reload());
+getElement("sign-out").addEventListener("click", signOut);
 addEventListener("resize", () => Object.entries(results).forEach(([name, result]) => resources[name].draw(result)));

@@ -1,7 +1,7 @@
 // Each render function turns an API response into a panel's elements.
 import { drawBarChart, drawHeatMap, drawTimeChart } from "./charts.js";
 import {
-  createEmpty, createHTML, createLegend, createNote, createSwatch, createTable, formatBytes, formatCompact, formatCount,
+  createEmpty, createHTML, createLegend, createNote, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
   formatPercent, formatQuantity, sumValues,
 } from "./dom.js";
 
@@ -10,22 +10,18 @@ const isCatalogDown = (overview) => overview.missing_shards?.length === overview
 const getRiskTone = (overview) => (overview.files_by_reachable_copies[0] ? "critical" : overview.files_at_risk ? "warning" : "");
 const createMissingCatalog = () => createEmpty("No catalog shard answered.", "critical");
 
-// Returns the worst condition as [tone, text].
-export function assessHealth(overview) {
-  const unreachableCount = overview.files_by_reachable_copies[0];
-  const { missing_shards: shards, missing_gateways: gateways } = overview;
-  if (shards) return ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`];
-  if (unreachableCount) return ["critical", `${formatQuantity(unreachableCount, "file")} unreachable`];
-  if (!overview.accepting_uploads) return ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"];
-  if (overview.files_at_risk) return ["warning", `All files readable, ${formatCount(overview.files_at_risk)} at risk`];
-  if (gateways) return ["warning", `No answer from gateway ${gateways.join(", ")}; read counts are partial`];
-  if (overview.over_limit_files) return ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`];
-  if ((overview.capacity.days_left ?? Infinity) < lowCapacityDays) return ["warning", "Capacity is running low"];
-  return ["good", "Healthy: all files readable, uploads accepted"];
+// Returns every condition of the storage as [tone, text].
+export function listStorageConditions(overview) {
+  const unreachableCount = overview.files_by_reachable_copies[0], shards = overview.missing_shards;
+  return [
+    shards && ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`],
+    unreachableCount && ["critical", `${formatQuantity(unreachableCount, "file")} unreachable`],
+    !shards && !overview.accepting_uploads && ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"],
+    overview.files_at_risk > unreachableCount && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
+    overview.over_limit_files && ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`],
+    (overview.capacity.days_left ?? Infinity) < lowCapacityDays && ["warning", "Capacity is running low"],
+  ].filter(Boolean);
 }
-
-const createTile = (label, value, detail, tone = "") =>
-  createHTML("div", { class: `card ${tone}` }, createNote(label), createHTML("strong", {}, value), createNote(detail));
 
 function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, free_bytes: freeBytes }) {
   const free = `${formatBytes(freeBytes)} free`;
@@ -121,23 +117,33 @@ export function renderLoad(width, overview) {
 
 const createPeerLink = (peer, selectPeer, ...prefix) =>
   createHTML("button", { class: "link", title: `${peer.name} (${peer.state})`, click: () => selectPeer(peer.peer_id) }, prefix, peer.name);
-const createRow = (attributes, cells) => createHTML("tr", attributes, cells.map((cell) => createHTML("td", {}, cell)));
 
-export function renderRisks(overview, selectPeer) {
+export function renderRisks(risks, overview, selectPeer) {
   if (isCatalogDown(overview)) return createMissingCatalog();
-  if (!overview.volumes_at_risk.length) {
+  // The list is cached for longer than the count.
+  if (!risks.files.length || !overview.files_at_risk) {
+    if (overview.files_at_risk) return createEmpty(`${formatQuantity(overview.files_at_risk, "file")} at risk. "holdfast fsck --names" lists them.`, "warning");
     if (overview.missing_shards) return createEmpty("None in the shards that answered.");
     return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
   }
-  const rows = overview.volumes_at_risk.map((volume) => createRow({ title: `Volume ${volume.volume_id}` }, [
-    formatCount(volume.file_count),
-    [createSwatch(volume.reachable_copies ? "warning" : "critical"), `${volume.reachable_copies} of ${volume.holders.length}`],
-    volume.holders.filter((peer) => peer.state !== "online").map((peer) => createPeerLink(peer, selectPeer)),
+  const rows = risks.files.map((file) => createRow({ title: `File ID ${file.file_id}` }, [
+    createHTML("bdi", {}, file.name || `${risks.has_all_names ? "Unnamed file" : "File"} ${file.file_id.slice(0, 16)}…`),
+    [createSwatch(file.reachable_copies ? "warning" : "critical"), String(file.reachable_copies)],
+    file.absent_holders.map((peer) => createPeerLink(peer, selectPeer)),
   ]));
-  const listedCount = sumValues(overview.volumes_at_risk.map((volume) => volume.file_count));
   return [
-    createHTML("div", { class: "scroll" }, createTable(["Files", "Reachable", "Absent holders"], rows)),
-    createNote(`One row per volume, worst first: ${formatCount(listedCount)} of ${formatQuantity(Math.max(listedCount, overview.files_at_risk), "file")} below floor.`),
+    createHTML("div", { class: "scroll" }, createTable(["Name", "Online", "Absent holders"], rows)),
+    createNote(`Worst first: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.floor} copies online. "holdfast fsck --names" lists and names them all.`),
+  ];
+}
+
+export function renderVolunteers({ volunteers }, selectPeer) {
+  if (!volunteers.length) return createEmpty("No absent peer is known to hold a file at risk.");
+  const rows = volunteers.map(({ peer, files_at_risk: riskCount, unreachable_files: unreachableCount }) =>
+    createRow({}, [createPeerLink(peer, selectPeer, createSwatch(peer.state)), formatCount(unreachableCount), formatCount(riskCount)]));
+  return [
+    createHTML("div", { class: "scroll" }, createTable(["Peer", "Unreachable", "At risk"], rows)),
+    createNote("Files that gain a copy when this volunteer's computer comes online."),
   ];
 }
 
@@ -153,9 +159,11 @@ export function renderPeers(page, selectedID, selectPeer) {
 export function renderUptime(width, uptime) {
   const online = sumValues(uptime.online_seconds), observed = online + sumValues(uptime.offline_seconds);
   const title = createHTML("p", { class: "note" }, createHTML("bdi", {}, createHTML("b", {}, uptime.peer.name)), ` · ${uptime.peer.peer_id}`);
-  if (!observed) return [title, createEmpty("This peer has not been observed yet.")];
+  const { peer } = uptime;
+  const details = createNote(`${peer.state} · churn group ${peer.churn_group} · ${formatBytes(peer.stored_bytes)} of ${formatBytes(peer.quota_bytes)} · ${formatQuantity(peer.read_count, "read")}`);
+  if (!observed) return [title, details, createEmpty("This peer has not been observed yet.")];
   return [
-    title, drawHeatMap(width, uptime),
+    title, details, drawHeatMap(width, uptime),
     createLegend([{ name: "Online", tone: "online" }, { name: "Offline", tone: "offline" }, { name: "Not observed", tone: "unknown" }]),
     createNote(`Online for ${formatPercent(online / observed)} of the observed time. Hours are UTC.`),
   ];
