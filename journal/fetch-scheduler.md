@@ -45,3 +45,19 @@ Photos of 4.5 to 8 MB had deadlines above 10 s, the floor for downloads, and wai
 
 With the Go client a gateway uses 8.2 s of CPU for each GB on the test machines, against 2.4 s for wholly uncached reads on loopback. A profile shows why: a home link delivers a few
 packets at a time, and reading links and waking goroutines take 55%. Setting `SO_RCVLOWAT` to the rest of the current TLS record gave 9.3 s in its one run, and was dropped.
+
+## The first final run failed
+
+Seed 2 with slow uplinks missed 272 of 33,983 reads in its worst hour; seed 3 missed 4. Video downloads waited a median of 65 s. The first guess, that the cache's
+frequency sketch aged too fast to admit a popular video, was wrong. The misses' holders showed the cause: different videos had nearly the same eight.
+
+| Cause | Change |
+| --- | --- |
+| A planner's loads counted only committed files. Videos that were uploaded together all saw the same least loaded peers. The simulator commits at once, and could not show it. | A new volume's first file counts from its intent. |
+| A download that was behind its pace got the earliest deadline among downloads. A 1 GB video that could never be in time so held all others to the point of lateness. | Downloads go by their file's size, smallest first. |
+| In a queue of over 11 s, downloads overtook photos. | Their deadlines start at 120 s, beyond a request's timeout. |
+
+The three were measured only together. docs/main-job.md has the repeated runs; seed 2 is therefore no longer a held-out seed.
+
+The player test then still wasted 3.5 to 4.4 MB, of which the read-ahead explains about 2. A hedge must now also gain the time that it occupies an uplink, which gave 2.1 to 2.7 MB
+in 40 runs. That change came after the final runs.

@@ -45,7 +45,8 @@ func (t *transfer) hedgeLateChunks(now time.Time) {
 		}
 		length := chunks.GetSealedLength(t.File.Size)
 		h := t.selectHolder(now, length, func(h *holder) bool { return h.hasRequested(index) || slices.Contains(chunk.failedHolders, h) })
-		if h != nil && h.Tier <= health.TierUncertain && t.computeCost(now, h, length) < maxCost {
+		// The gain must also pay for the time that the hedge occupies an uplink.
+		if h != nil && h.Tier <= health.TierUncertain && t.computeCost(now, h, length)+float64(length)/h.Capacity < maxCost {
 			t.hedgeDebt.Add(crypt.ChunkSize)
 			t.Metrics.LatencyHedges.Inc()
 			t.startRequest(now, h, chunks)
