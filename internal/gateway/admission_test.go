@@ -17,6 +17,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // exhaustReadCredit makes the gateway appear out of CPU until resume is called.
@@ -196,5 +197,24 @@ func TestAdmissionMetricsCountWaitsAndQueueLengths(t *testing.T) {
 		expectStore(t, g, c.generateFile(14, 100), true)
 		expectSeries("waiting_reads 0", "waiting_uploads 0", `waits_total{kind="read",result="admitted"} 2`, `waits_total{kind="read",result="deadline"} 1`,
 			`waits_total{kind="upload",result="admitted"} 1`, `waits_total{kind="upload",result="deadline"} 1`, `waits_total{kind="upload",result="queue_full"} 1`)
+	})
+}
+
+func TestOnlyAnotherGatewayIsRefusedEarly(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		shared, video, resume := c.addFile(1, 1000, 1), c.addFile(2, 300_000, 1), exhaustReadCredit(t, g)
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			if _, _, err := g.serveSegment(t.Context(), &wire.ReadSegmentRequest{Sha256: shared.sha256[:], Length: 1000}, nil); err == nil {
+				t.Error("another gateway's request was not refused")
+			}
+		})
+		time.Sleep(maxSegmentWait / 2)
+		readers.Go(func() { expectRead(t, g, shared, nil) })
+		time.AfterFunc(5*maxSegmentWait, resume)
+		content, err := g.ReadRange(t.Context(), video.sha256, 0, -1, true)
+		readers.Wait()
+		testutil.RequireNoError(t, err)
+		content.Close()
 	})
 }

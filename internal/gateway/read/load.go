@@ -2,12 +2,15 @@ package read
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -98,7 +101,13 @@ func (c *Content) appendBlock(ctx context.Context, pieces []piece, chunks crypt.
 		}
 		isOwned = true
 	}
-	return pieces, r.awaitFlights(ctx, r.joinFlights(file, &request, pieces[start:], isOwned, false), pieces[start:])
+	for {
+		err := r.awaitFlights(ctx, r.joinFlights(file, &request, pieces[start:], isOwned, false), pieces[start:])
+		// A shared job that another gateway started is refused early, while this read still has time.
+		if request.IsForwarded || !errors.Is(err, admission.ErrDeadline) || time.Until(c.Deadline) < deadlineBase/2 {
+			return pieces, err
+		}
+	}
 }
 
 // joinFlights returns a flight for each piece without a buffer, and nil for the others. It starts one job for the new

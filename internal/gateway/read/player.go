@@ -53,7 +53,7 @@ func (c *Content) loadForPlayer(ctx context.Context) (err error) {
 		} else if err != nil {
 			return err
 		}
-		c.IsForwarded = true
+		c.skipsOwner = true
 	}
 	end := c.Offset + getFirstPlayerLength(&c.Request)
 	for end < limit && r.hasSegment(file, crypt.CoverBytes(end, 1)) {
@@ -94,7 +94,7 @@ func (c *Content) readAheadFrom(firstChunk int64) {
 		request := Request{
 			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true, ClientID: c.ClientID},
 			// A gateway that serves a block in place of its owner, such as one of release 1, also reads it ahead.
-			IsForwarded: c.IsForwarded && unit.First/blockChunks == c.Offset/owner.BlockBytes,
+			skipsOwner: (c.IsForwarded || c.skipsOwner) && unit.First/blockChunks == c.Offset/owner.BlockBytes,
 		}
 		caller := r.findOwner(file, &request)
 		if caller == nil {

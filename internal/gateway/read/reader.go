@@ -53,6 +53,8 @@ type Request struct {
 	IsPlayer bool
 	// IsForwarded marks another gateway's request, which is not passed on, so gateways cannot form a cycle.
 	IsForwarded bool
+	// skipsOwner is set once the owner has failed. Unlike a forwarded request, this one has no other gateway to turn to.
+	skipsOwner bool
 	// Terms are derived from the range if Deadline is zero.
 	fetch.Terms
 }
