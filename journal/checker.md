@@ -512,3 +512,54 @@ The slow recoveries that were [seen on separate machines](#false-reports-in-the-
 | A denied copy counts again only when it is revealed. | Sound: no protocol can find it. |
 | The floor is at most the limit minus the blocking peers. | Weaker than the design: a blocking peer with a reachable copy is subtracted, and also counted as reachable. Subtracting only the other blocking peers passed 100 seeds. |
 | Deleted tests | The test that a deleted file's returning copy counts did not depend on slot order, and is back as `TestDeletedContentCountsItsReturningCopy`. |
+
+## Campaigns after the read path's rewrite
+
+The checker's files had at most 1.5 MiB, so they reached no second block, no response on disk and no player. It got `--media`, `--uncached`, `--uplink`,
+the fault `cache-damage`, and no exemption. `bit-rot` now skips the disk cache, whose many files would take nearly all flips.
+The runs used disks in memory, on a 32-vCPU virtual machine at a load average of 80 to 220.
+
+```sh
+unshare -m holdfast-lab check --seed 70900 --seeds 8 --parallel 4 --duration 80s --read-rate 8000 --write-rate 50 \
+    --media --uncached --uplink 100Mbit/s --loop-disks --convergence-timeout 30s
+```
+
+| Fixed findings | Seeds | Difference from that command, besides rates and times | Requests | Violations |
+| --- | --- | --- | --- | --- |
+| None (`54d4f06`) | 70000 to 70007 | The earlier checker, no loop disks | 1,140,059 | 0 |
+| None | 70100 to 70103 | Faults of gateways, peers and links; no loop disks | 262,986 | 17 (finding 1) |
+| 1 | 70200 to 70203 | | 564,894 | 3 (finding 2), 2 (finding 3) |
+| 1 | 70300, 70301 | Cache damage, gateway kills, paused peers; no loop disks | 229,415 | 0 |
+| 1 | 70400, 70401 | 5 Mbit/s, no loop disks | 65,702 | 1 (finding 4) |
+| 1, 2 | 70500 to 70507 | | 1,482,808 | 0 |
+| 1, 2 | 70600 to 70603 | Only `--uncached` | 1,309,426 | 0 |
+| 1, 2 | 70700 | 3 Mbit/s, cache damage and killed peers; no loop disks | 71,045 | 12 (finding 4) |
+| 1 to 3 | 70800 to 70807 | | 3,062,039 | 0 |
+| 1 to 3 | 70900 to 70907 | | 2,467,302 | 0 |
+| 1 to 3, on `5fba989` | 71000 to 71003 | Clock skew, and mostly faults of gateways' disks | 1,444,779 | 0 |
+
+In the 32 seeds from 70500 on, without 70700, the gateway without a cache served 70% of the successful reads by hash, and 3,064 responses had over 8 MiB.
+
+| | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 1 | A player got 64 KiB, where the documented minimum is 128. The bytes were right. | The owner gets the offset rounded down to a chunk. | The response's end depends only on that chunk. |
+| 2 | 503 after 0.14 s with a reachable holder (seed 70203) | New holders ended a fetch whose holders were all suspect, and the read repeated it only once. A test with several changes gives the same error. | The fetch continues at the newer location, up to four times, and keeps its chunks. |
+| 3 | A refused upload left two of three copies, and two repair copies were removed within a second (seed 70202). | Inferred from the logs: the gateway had reached no holder, so the leader evicted an intact copy to free three slots. That job outlasted the request, and repair refilled the slots. A test reproduces the first eviction. | The job reads a failed holder's copy, and keeps it if it is intact and one of three readable groups. Repair waits for the job. |
+| 4 | Exact responses of 2 to 17 MB took 11 to 30 s. | The load exceeded the uplinks, and `readability` allows 10 s at any size. | None. The rule and the documented overload behaviour disagree here. |
+
+For 3, the first fix kept every copy that the catalog took for readable. The random fault simulation then refused an upload because of a holder that kept losing its copy.
+Only four refusals for saturated uplinks were seen, in seed 70401, so that path is hardly checked.
+
+Two planted bugs no longer applied and were ported. `DiskCacheIsTrusted` and `PlayerLengthIgnoresOwner` are new. One run caught all 27, with no violation without
+the overlays. `make check-upgrade` passed before and after the fixes.
+
+### Review of changed tests since `7fb7be6`
+
+| Change | Finding |
+| --- | --- |
+| The uplink test retries refused reads. | Weaker, as the documented refusals require: only that error, and only in the phase at 120% of the capacity. The limit's check is unchanged. Nothing bounds the share of refusals, and retries have no delay. |
+| The stable holder's least share is 37% instead of 40%. | As strict: 37% follows from the new bound of 500 ms on every read. |
+| Deadline checks use the largest request's instead of the last one's. | Stricter from above; a last deadline that is too short now passes. The late read's check uses the last one again. |
+| `--max-in-flight` | The default is still 4,096. The new reference workload has its own bound of 16,384. |
+| `TestMassReturnVerifiesEachCopyOnce` rounds down to whole files. | As strict: a seventh verification still fails it. |
+| `TestPlanRepairsKeepsInvariants` allows the last slot if no holder is departed. | Narrower, and right: the planner had that exception before. |
