@@ -23,12 +23,15 @@ const (
 	comparisonDelay     = 100 * time.Millisecond
 	maxComparedGateways = 2
 	stallMargin         = 150 * time.Millisecond
+	// While no other gateway answers either, an operation tolerates silence for maxSilentIntervals times ProbeInterval.
+	maxSilentIntervals = 10
 )
 
 // attempt is one request to one gateway.
 //
 // A gateway verifies a whole response before it sends the header, which takes minutes for a large file, so no fixed
-// timeout fits. A request that makes no progress is instead cancelled when its gateway fails to answer a probe.
+// timeout fits. A request that makes no progress is instead cancelled when its gateway fails to answer a probe
+// and another gateway answers one.
 type attempt struct {
 	ctx     context.Context
 	client  *Client
@@ -36,7 +39,12 @@ type attempt struct {
 	kind    operationKind
 	// alternatives are the gateways to which a read can move without a delay.
 	alternatives []*gateway
-	hasProgress  atomic.Bool
+	// successors are the other gateways that the operation's remaining attempts would use.
+	successors []*gateway
+	// silentSince is the start of the first of consecutive failed probes, or zero. The next attempt inherits it, so that
+	// an operation waits for maxSilentIntervals only once.
+	silentSince time.Time
+	hasProgress atomic.Bool
 }
 
 func (a *attempt) runOperation(parent context.Context, operation func(*attempt) error) error {
@@ -85,10 +93,14 @@ func (a *attempt) waitForFailure() error {
 }
 
 // checkGateway fails if the gateway reports that it is slow, or if it delivers nothing and does not answer a probe.
+// Silence alone is no failure until a successor answers or maxSilentIntervals have passed.
 func (a *attempt) checkGateway() error {
 	hadProgress, alternatives := a.hasProgress.Swap(false), a.listUsableAlternatives()
-	if hadProgress && len(alternatives) == 0 {
-		return nil
+	if hadProgress {
+		a.silentSince = time.Time{}
+		if len(alternatives) == 0 {
+			return nil
+		}
 	}
 	own := a.client.getOrStartProbe(a.gateway)
 	switch isDone := a.waitForOwnProbe(own, alternatives); {
@@ -96,7 +108,15 @@ func (a *attempt) checkGateway() error {
 	case isDone && own.isSlow && len(alternatives) > 0:
 		return fmt.Errorf("gateway %s reports that it is slow", a.gateway)
 	case (!isDone || !own.hasResponse) && !a.hasProgress.Load():
-		return fmt.Errorf("gateway %s stopped responding", a.gateway)
+		if a.silentSince.IsZero() {
+			a.silentSince = own.startedAt
+		}
+		hasTimedOut := time.Since(a.silentSince) >= maxSilentIntervals*a.client.options.ProbeInterval
+		if !isDone || hasTimedOut || waitForAnyResponse(a.ctx, a.client.startProbes(a.successors)) != nil {
+			return fmt.Errorf("gateway %s stopped responding", a.gateway)
+		}
+	default:
+		a.silentSince = time.Time{}
 	}
 	return nil
 }
@@ -107,11 +127,10 @@ func (a *attempt) waitForOwnProbe(own *probe, alternatives []*gateway) bool {
 	if waitForProbe(a.ctx, own, comparisonDelay-time.Since(own.startedAt)) {
 		return true
 	}
-	timeout := a.client.options.ProbeInterval
 	if first := waitForAnyResponse(a.ctx, append(a.client.startProbes(alternatives), own)); first != nil {
-		timeout = first.duration + stallMargin
+		return waitForProbe(a.ctx, own, first.duration+stallMargin)
 	}
-	return waitForProbe(a.ctx, own, timeout)
+	return own.isDone()
 }
 
 // send returns a 2xx response, or an *Error for any other status and for 202, which is no final result.

@@ -55,7 +55,8 @@ type Options struct {
 	// A longer Retry-After takes precedence, up to 10 s.
 	RetryDelay time.Duration
 	// ProbeInterval is how long a request may make no progress before the client checks that its gateway is alive,
-	// and also the timeout of that check. The default is 3 s.
+	// and also the timeout of that check. The default is 3 s. While no other gateway answers, the request continues
+	// until the checks have failed for ten times as long.
 	ProbeInterval time.Duration
 }
 
@@ -139,6 +140,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	delay := c.options.RetryDelay
 	var lastErr error
 	var lastResponse *Error
+	var silentSince time.Time
 	for attemptIndex := range c.options.MaxAttempts {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
 			if lastResponse != nil {
@@ -152,7 +154,10 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 			}
 			delay *= 2
 		}
-		current := &attempt{client: c, gateway: gateways[attemptIndex%len(gateways)], kind: kind}
+		current := &attempt{client: c, gateway: gateways[attemptIndex%len(gateways)], kind: kind, silentSince: silentSince}
+		for index := attemptIndex + 1; index < min(attemptIndex+len(gateways), c.options.MaxAttempts); index++ {
+			current.successors = append(current.successors, gateways[index%len(gateways)])
+		}
 		// Only the first round has alternatives, so that a wrong verdict on a gateway cannot fail the operation.
 		if roundLength := min(len(gateways), c.options.MaxAttempts); kind != operationWrite && attemptIndex < roundLength {
 			current.alternatives = gateways[attemptIndex+1 : roundLength]
@@ -161,6 +166,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 		if lastErr == nil {
 			return nil
 		}
+		silentSince = current.silentSince
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
@@ -245,6 +247,47 @@ func TestSingleURLGetsNoProbeAndNoRoutedHeader(t *testing.T) {
 			return false
 		})
 		c.readFile(c.newClient())
+	})
+}
+
+func TestSilentGatewayIsAwaitedWhileNoOtherAnswers(t *testing.T) {
+	const delay = 8 * defaultProbeInterval
+	for _, gatewayCount := range []int{1, mockGatewayCount} {
+		runWithMockCluster(t, 1000, func(t *testing.T, c *mockCluster) {
+			c.options.Gateways = c.options.Gateways[:gatewayCount]
+			c.setInterceptor(func(_ owner.GatewayID, _ http.ResponseWriter, request *http.Request) bool {
+				return !syncutil.Sleep(request.Context(), delay)
+			})
+			if _, duration := c.readFile(c.newClient()); duration > delay+maxDiscoveryWait {
+				t.Errorf("the read with %d gateways took %v; expected at most %v", gatewayCount, duration, delay+maxDiscoveryWait)
+			}
+		})
+	}
+}
+
+func TestPermanentlySilentGatewayTimesOut(t *testing.T) {
+	runWithMockCluster(t, 1000, func(t *testing.T, c *mockCluster) {
+		c.options.Gateways = c.options.Gateways[:1]
+		c.setInterceptor(func(_ owner.GatewayID, _ http.ResponseWriter, request *http.Request) bool {
+			return !syncutil.Sleep(request.Context(), time.Hour)
+		})
+		start := time.Now()
+		if _, err := c.newClient().GetStatus(t.Context()); !errors.Is(err, ErrUnavailable) || time.Since(start) > time.Minute {
+			t.Errorf("GetStatus returned %v after %v; expected ErrUnavailable within a minute", err, time.Since(start))
+		}
+	})
+}
+
+func TestWriteLeavesSilentGatewayForResponsiveOne(t *testing.T) {
+	runWithMockCluster(t, 1000, func(t *testing.T, c *mockCluster) {
+		c.setInterceptor(func(id owner.GatewayID, _ http.ResponseWriter, request *http.Request) bool {
+			return id == 1 && !syncutil.Sleep(request.Context(), time.Hour)
+		})
+		client, start := c.newClient(), time.Now()
+		client.nextIndex.Store(mockGatewayCount - 1)
+		if err := client.Delete(t.Context(), testHash); err != nil || time.Since(start) != 2*defaultProbeInterval {
+			t.Errorf("Delete returned %v after %v; expected nil after %v", err, time.Since(start), 2*defaultProbeInterval)
+		}
 	})
 }
 
