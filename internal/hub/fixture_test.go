@@ -21,8 +21,7 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const (
-	// shortHeartbeat is for tests that wait for heartbeats; the others use longHeartbeat. Mock peers do not
-	// redial, so it must exceed the scheduling delays of a loaded machine.
+	// shortHeartbeat is for tests that wait for heartbeats; the others use longHeartbeat.
 	shortHeartbeat = 500 * time.Millisecond
 	longHeartbeat  = time.Minute
 )

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/liveness/livenesstest"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -55,40 +57,49 @@ func TestChangeLogReproducesOnlineSet(t *testing.T) {
 	})
 }
 
-func TestHealthAndReconnectsArePublished(t *testing.T) {
+// runWithFakeClock runs test on an in-memory cluster with shortHeartbeat. On the real clock, a scheduling delay closes
+// the sessions of mock peers, which do not redial.
+func runWithFakeClock(t *testing.T, gatewayCount int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
-	c := startCluster(t, 1, shortHeartbeat)
-	g, p := c.gateways[0], c.newPeer("alice")
-	g.listOtherPeer()
-	p.connect(g.proxy)
-	c.waitForState(p, presence.Online)
-	_, first := c.view.GetPeer(p.id)
-	p.connect(g.proxy)
-	waitUntil(t, "the reconnect is visible", func() bool {
-		state, current := c.view.GetPeer(p.id)
-		if state != presence.Online {
-			t.Fatalf("the peer is %v during a reconnect", state)
+	synctest.Test(t, func(t *testing.T) {
+		test(t, startClusterOn(t, new(livenesstest.PipeNetwork), gatewayCount, shortHeartbeat))
+	})
+}
+
+func TestHealthAndReconnectsArePublished(t *testing.T) {
+	runWithFakeClock(t, 1, func(t *testing.T, c *testCluster) {
+		g, p := c.gateways[0], c.newPeer("alice")
+		g.listOtherPeer()
+		p.connect(g.proxy)
+		c.waitForState(p, presence.Online)
+		_, first := c.view.GetPeer(p.id)
+		p.connect(g.proxy)
+		waitUntil(t, "the reconnect is visible", func() bool {
+			state, current := c.view.GetPeer(p.id)
+			if state != presence.Online {
+				t.Fatalf("the peer is %v during a reconnect", state)
+			}
+			return current.ConnectionId != first.ConnectionId
+		})
+		p.health.Store(&wire.PeerHealth{Serving: true, InventoryVersion: 5})
+		waitUntil(t, "the health is visible", func() bool {
+			_, current := c.view.GetPeer(p.id)
+			return current.GetHealth().GetInventoryVersion() == 5 && !current.Health.Accepting
+		})
+
+		p.health.Store(&wire.PeerHealth{})
+		c.waitForState(p, presence.Offline)
+		p.expectRead(c.view.Route(p.id))
+		if g.IsLocal(p.id) || slices.Contains(g.appendLocalPeers(nil), p.id) {
+			t.Fatal("a peer that is not serving is listed as local")
 		}
-		return current.ConnectionId != first.ConnectionId
-	})
-	p.health.Store(&wire.PeerHealth{Serving: true, InventoryVersion: 5})
-	waitUntil(t, "the health is visible", func() bool {
-		_, current := c.view.GetPeer(p.id)
-		return current.GetHealth().GetInventoryVersion() == 5 && !current.Health.Accepting
-	})
+		p.health.Store(&wire.PeerHealth{Serving: true})
+		c.waitForState(p, presence.Online)
 
-	p.health.Store(&wire.PeerHealth{})
-	c.waitForState(p, presence.Offline)
-	p.expectRead(c.view.Route(p.id))
-	if g.IsLocal(p.id) || slices.Contains(g.appendLocalPeers(nil), p.id) {
-		t.Fatal("a peer that is not serving is listed as local")
-	}
-	p.health.Store(&wire.PeerHealth{Serving: true})
-	c.waitForState(p, presence.Online)
-
-	c.directory.GatewayAddresses = append(c.directory.GatewayAddresses, c.newPeerProxy(g).GetAddress())
-	g.SetDirectory(c.directory)
-	waitUntil(t, "a ping carries the new gateway list", func() bool { return p.gatewayAddresses.Load() != nil })
+		c.directory.GatewayAddresses = append(c.directory.GatewayAddresses, c.newPeerProxy(g).GetAddress())
+		g.SetDirectory(c.directory)
+		waitUntil(t, "a ping carries the new gateway list", func() bool { return p.gatewayAddresses.Load() != nil })
+	})
 }
 
 func TestSmallChangeOfUsedBytesIsNotPublished(t *testing.T) {
@@ -101,42 +112,42 @@ func TestSmallChangeOfUsedBytesIsNotPublished(t *testing.T) {
 }
 
 func TestSilentPeerIsOfflineButSendingPeerIsNot(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, shortHeartbeat)
-	g, silent, sending := c.gateways[0], c.newPeer("silent"), c.newPeer("sending")
-	wire.Ping.Handle(sending.mux, func(ctx context.Context, _ *wire.PingRequest) (*wire.PeerHealth, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
-	path := c.newPeerProxy(g)
-	silent.connect(path)
-	c.waitForState(silent, presence.Online)
-	sending.connect(g.proxy)
-	path.Pause()
-	waitUntil(t, "the silent peer has been offline for three intervals", func() bool {
-		sending.expectRead(g.Route(sending.id))
-		state, _ := c.view.GetPeer(silent.id)
-		seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerId: silent.id})
-		expectCode(t, err, link.CodeOK)
-		return state == presence.Offline && seen.Seen && seen.AbsenceMs > 3*shortHeartbeat.Milliseconds()
+	runWithFakeClock(t, 1, func(t *testing.T, c *testCluster) {
+		g, silent, sending := c.gateways[0], c.newPeer("silent"), c.newPeer("sending")
+		wire.Ping.Handle(sending.mux, func(ctx context.Context, _ *wire.PingRequest) (*wire.PeerHealth, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		path := c.newPeerProxy(g)
+		silent.connect(path)
+		c.waitForState(silent, presence.Online)
+		sending.connect(g.proxy)
+		path.Pause()
+		waitUntil(t, "the silent peer has been offline for three intervals", func() bool {
+			sending.expectRead(g.Route(sending.id))
+			state, _ := c.view.GetPeer(silent.id)
+			seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerId: silent.id})
+			expectCode(t, err, link.CodeOK)
+			return state == presence.Offline && seen.Seen && seen.AbsenceMs > 3*shortHeartbeat.Milliseconds()
+		})
 	})
 }
 
 func TestDepartureIsOfflineWhileOneGatewayIsDead(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, shortHeartbeat)
-	p := c.newPeer("alice")
-	ranked := c.rankGateways(p)
-	ranked[2].listOtherPeer()
-	p.connect(ranked[0].proxy)
-	conn := p.connect(ranked[1].proxy)
-	c.waitForState(p, presence.Online)
-	ranked[0].stop()
-	p.expectRead(c.view.Route(p.id))
-	_ = conn.Close()
-	c.waitForState(p, presence.Offline)
-	ranked[1].stop()
-	c.waitForState(p, presence.Unknown)
+	runWithFakeClock(t, 3, func(t *testing.T, c *testCluster) {
+		p := c.newPeer("alice")
+		ranked := c.rankGateways(p)
+		ranked[2].listOtherPeer()
+		p.connect(ranked[0].proxy)
+		conn := p.connect(ranked[1].proxy)
+		c.waitForState(p, presence.Online)
+		ranked[0].stop()
+		p.expectRead(c.view.Route(p.id))
+		_ = conn.Close()
+		c.waitForState(p, presence.Offline)
+		ranked[1].stop()
+		c.waitForState(p, presence.Unknown)
+	})
 }
 
 // Each fault removes every peer's link to a gateway through the gateway's own failure.
@@ -144,53 +155,53 @@ func TestGatewayFaultIsNoDeparture(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"stop", "restart", "suspension", "isolation"} {
 		t.Run(fault, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 3, shortHeartbeat)
-			c.timeouts.reconnect = time.Hour // Applies to restarted gateways.
-			p := c.newPeer("alice")
-			ranked := c.rankGateways(p)
-			g, path := ranked[0], c.newPeerProxy(ranked[0])
-			ranked[2].listOtherPeer()
-			ranked[1].stop()
-			c.waitForState(p, presence.Offline)
-			g.mutex.Lock()
-			g.timeouts.reconnect = time.Hour
-			g.mutex.Unlock()
-			conn := p.connect(path)
-			for index := range minIsolatedSessions {
-				c.newPeer(fmt.Sprint("peer-", index)).connect(path)
-			}
-			c.waitForState(p, presence.Online)
-
-			switch fault {
-			case "stop":
-				g.stop()
-			case "restart":
-				g.stop()
-				c.startGateway(g)
-			case "suspension":
-				// Holding the mutex stops the ticks, and the close is waiting when they resume.
+			runWithFakeClock(t, 3, func(t *testing.T, c *testCluster) {
+				c.timeouts.reconnect = time.Hour // Applies to restarted gateways.
+				p := c.newPeer("alice")
+				ranked := c.rankGateways(p)
+				g, path := ranked[0], c.newPeerProxy(ranked[0])
+				ranked[2].listOtherPeer()
+				ranked[1].stop()
+				c.waitForState(p, presence.Offline)
 				g.mutex.Lock()
-				_ = conn.Close()
-				time.Sleep(2 * shortHeartbeat)
+				g.timeouts.reconnect = time.Hour
 				g.mutex.Unlock()
-			case "isolation":
-				path.Pause()
-			}
-			// The observation outlasts the closing of silent sessions and the shortest settling time.
-			const observationTime = (wire.SilenceIntervals + 2) * shortHeartbeat
-			unknownCount, unknownSince := 0, time.Time{}
-			waitUntil(t, "the peer has been unknown for 200 samples and "+observationTime.String(), func() bool {
-				switch state, _ := c.view.GetPeer(p.id); state {
-				case presence.Offline:
-					t.Fatal("the peer is offline")
-				case presence.Unknown:
-					if unknownCount++; unknownCount == 1 {
-						unknownSince = time.Now()
-					}
-				case presence.Online:
+				conn := p.connect(path)
+				for index := range minIsolatedSessions {
+					c.newPeer(fmt.Sprint("peer-", index)).connect(path)
 				}
-				return unknownCount >= 200 && time.Since(unknownSince) > observationTime
+				c.waitForState(p, presence.Online)
+
+				switch fault {
+				case "stop":
+					g.stop()
+				case "restart":
+					g.stop()
+					c.startGateway(g)
+				case "suspension":
+					// The gateway resumes two intervals after its last tick, and sees the close before its next tick.
+					g.mutex.Lock()
+					_ = conn.Close()
+					g.observer.lastTickAt = time.Now().Add(-2 * shortHeartbeat)
+					g.mutex.Unlock()
+				case "isolation":
+					path.Pause()
+				}
+				// The observation outlasts the closing of silent sessions and the shortest settling time.
+				const observationTime = (wire.SilenceIntervals + 2) * shortHeartbeat
+				unknownCount, unknownSince := 0, time.Time{}
+				waitUntil(t, "the peer has been unknown for 200 samples and "+observationTime.String(), func() bool {
+					switch state, _ := c.view.GetPeer(p.id); state {
+					case presence.Offline:
+						t.Fatal("the peer is offline")
+					case presence.Unknown:
+						if unknownCount++; unknownCount == 1 {
+							unknownSince = time.Now()
+						}
+					case presence.Online:
+					}
+					return unknownCount >= 200 && time.Since(unknownSince) > observationTime
+				})
 			})
 		})
 	}
