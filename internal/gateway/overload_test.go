@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -70,7 +71,27 @@ func (l *linkLoad) offerReads(ctx context.Context, factor float64, duration time
 	return offeredBytes, timelyBytes
 }
 
+func TestReadsRecoverFromShortUplinkOverload(t *testing.T) {
+	runSimulation(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		l := newLinkLoad(t, c, g)
+		l.addFiles(c, 100)
+		var readers sync.WaitGroup
+		offered, timely := l.offerReads(t.Context(), 5, 3*time.Second, &readers)
+		time.Sleep(10 * time.Second)
+		laterOffered, laterTimely := l.offerReads(t.Context(), 0.2, 3*time.Second, &readers)
+		readers.Wait()
+		if timely.Load() == 0 || timely.Load() == offered.Load() || laterTimely.Load() != laterOffered.Load() {
+			t.Errorf("%d of %d bytes were in time during the overload, and %d of %d afterwards; expected some, then all",
+				timely.Load(), offered.Load(), laterTimely.Load(), laterOffered.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
+	if testutil.IsRaceBuild() {
+		t.Skip("takes about a minute with -race; TestReadsRecoverFromShortUplinkOverload covers overloaded uplinks there")
+	}
 	runSimulation(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const duration = 20 * time.Second
 		l := newLinkLoad(t, c, g)
@@ -102,6 +123,9 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 func TestOverloadedDownlinksKeepTheirGoodputWithoutExtraCopies(t *testing.T) {
 	for _, factor := range []int{2, 5} {
 		t.Run(fmt.Sprint(factor), func(t *testing.T) {
+			if factor == 2 && testutil.IsRaceBuild() {
+				t.Skip("takes 10 s with -race; factor 5 covers overloaded downlinks there")
+			}
 			runSimulation(t, mockTarget+4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				// Each target takes one upload a second.
 				const size, seconds = 1500_000, 30
