@@ -24,6 +24,8 @@ type fileSlot struct {
 	hasCopy, isReadable, isEvictable bool
 	// isSuspect is set if the peer fails audits, the upload or a read of the file.
 	isSuspect bool
+	// isVerified is set once the job has read the copy back.
+	isVerified bool
 }
 
 // getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
@@ -79,6 +81,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
+			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || slices.Contains(j.failedPeerIDs, peer.ID),
 		})
 	}
@@ -115,7 +118,23 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted || slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
 		return false
 	}
-	return !j.isForUpload || j.countUploadGroups(table, others) == j.countUploadGroups(table, slots)
+	if !j.isForUpload {
+		return true
+	}
+	// The upload may still fail, and a file whose readable copies span three groups has none to regain.
+	losesSpread := slot.isVerified && len(slots) <= j.Settings.GetCopyLimit() && hasReadableSpread(table, slots) && !hasReadableSpread(table, others)
+	return !losesSpread && j.countUploadGroups(table, others) == j.countUploadGroups(table, slots)
+}
+
+// hasReadableSpread reports whether the readable copies on trusted peers span the groups of an acknowledgement.
+func hasReadableSpread(table *roster.Table, slots []fileSlot) bool {
+	var factors []policy.Factors
+	for _, slot := range slots {
+		if slot.isReadable && !slot.peer.Distrusted {
+			factors = append(factors, table.Population.GetFactors(slot.peer.Index))
+		}
+	}
+	return countSpread(factors).covers(groupSpread)
 }
 
 // countUploadGroups counts the churn groups that the upload can use, up to the number that it needs.

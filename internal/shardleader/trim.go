@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,7 +82,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return errNoSurplusCopy
 	case !j.HasCatalogVersion(wire.CatalogVersion2):
 		return errUpgradeNeeded
-	case !j.probeHolders(ctx, plan) || !j.verifyCopies(ctx, plan):
+	case !j.probeHolders(ctx, plan) || !j.verifyCopies(ctx, volume, plan):
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
@@ -133,17 +134,23 @@ func (j *trimJob) probeHolders(ctx context.Context, plan evictionPlan) bool {
 }
 
 // verifyCopies reports whether the copies on which a plan relies were read back before the call. If not, it reads them.
-func (j *trimJob) verifyCopies(ctx context.Context, plan evictionPlan) bool {
+func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
 	jobs := map[uint64]*copyJob{}
-	for key, files := range plan {
-		peerID := key.remainingPeerID
+	addRead := func(peerID uint64, files seqset.Set) {
 		if files = files.Subtract(j.verified[peerID]); peerID == 0 || files.IsEmpty() {
-			continue
+			return
 		}
 		if jobs[peerID] == nil {
 			jobs[peerID] = &copyJob{volumeID: j.volumeID, sourcePeerIDs: []uint64{peerID}}
 		}
 		jobs[peerID].files = jobs[peerID].files.Union(files)
+	}
+	for key, files := range plan {
+		addRead(key.remainingPeerID, files)
+		// A holder that failed the upload may only have been unreachable from its gateway.
+		if key.remainingPeerID != 0 && slices.Contains(j.failedPeerIDs, key.peerID) {
+			addRead(key.peerID, files.Intersect(volume.ListCopies(volume.FindPeer(key.peerID))).Subtract(j.unreadable[key.peerID]))
+		}
 	}
 	var reads sync.WaitGroup
 	for _, job := range jobs {

@@ -195,6 +195,9 @@ func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, fai
 // longer than a request has its free slots at a retry.
 func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, slotCount int, failedPeerIDs []uint64) error {
 	results := l.replacements.DoChan(fmt.Sprint(file.VolumeId, file.Generation), func() (any, error) {
+		// After the request's end, repair would otherwise refill each slot that the job frees.
+		l.countGrowingUpload(file.VolumeId, 1)
+		defer l.countGrowingUpload(file.VolumeId, -1)
 		term, volume := l.waitForTerm(), l.getVolume(file.VolumeId)
 		for _, holder := range volume.Holders {
 			if peer := l.Roster.GetPeer(holder.PeerID); l.mayHaveReturned(&holder, &peer) {
