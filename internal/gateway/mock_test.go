@@ -67,7 +67,7 @@ type mockPeer struct {
 	readCount, readBytes, appendCount        atomic.Int64
 	locateCount                              atomic.Int64
 	claimedGeneration                        atomic.Uint64
-	lastDeadlineMs, maxDeadlineMs            atomic.Int32
+	lastDeadlineMs                           atomic.Int32
 
 	mutex              sync.Mutex
 	files              map[crypt.FileID][]byte
@@ -121,7 +121,6 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 	p.readCount.Add(1)
 	p.lastDeadlineMs.Store(request.DeadlineMs)
 	p.mutex.Lock()
-	p.maxDeadlineMs.Store(max(p.maxDeadlineMs.Load(), request.DeadlineMs))
 	sealed := p.files[crypt.FileID(request.FileId)]
 	isCorrupt := slices.ContainsFunc(p.badChunks, func(index int64) bool {
 		return index*crypt.SealedChunkSize >= request.Offset && index*crypt.SealedChunkSize < request.Offset+request.Length

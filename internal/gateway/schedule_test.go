@@ -84,7 +84,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 			for _, g := range []*Gateway{owner, forwarding} {
 				seed++
 				expectRead(t, g, c.addFile(seed, size, 1), nil)
-				if actual := c.peers[0].maxDeadlineMs.Swap(0); actual < expected-10 || actual > expected {
+				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-10 || actual > expected {
 					t.Errorf("deadline_ms is %d for %d bytes (forwarded: %t); expected about %d", actual, size, g == forwarding, expected)
 				}
 			}
@@ -102,7 +102,7 @@ func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
 		t.Run(fmt.Sprint(sizeScale), func(t *testing.T) {
 			runSimulation(t, 1, Config{SizeScale: sizeScale}, func(t *testing.T, c *mockCluster, g *Gateway) {
 				expectRead(t, g, c.addFile(1, 5000, 1), nil)
-				if actual := c.peers[0].maxDeadlineMs.Load(); actual < expected-5 || actual > expected {
+				if actual := c.peers[0].lastDeadlineMs.Load(); actual < expected-5 || actual > expected {
 					t.Errorf("deadline_ms is %d with SizeScale %v; expected about %d", actual, sizeScale, expected)
 				}
 			})

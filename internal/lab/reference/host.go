@@ -23,6 +23,7 @@ const (
 	stepTimeout, pollInterval      = 2 * time.Minute, 200 * time.Millisecond
 	queryTimeout, queryConcurrency = 10 * time.Second, 32
 	preloadConcurrencyPerGateway   = 12
+	maxPreloadConcurrency          = 384
 )
 
 // host is this machine's part of a run.

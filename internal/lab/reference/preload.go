@@ -88,7 +88,7 @@ func (h *host) uploadFiles(ctx context.Context) (err error) {
 	var uploaded []workload.File
 	if slice, hasLoad := h.options.getSlice(h.options.HostIndex, roleLoad); hasLoad {
 		h.client = workload.NewClient(h.system, h.options.GatewayCount, slice, h.options.Seed)
-		if uploaded, err = h.client.PreloadFiles(ctx, h.files, max(1, preloadConcurrencyPerGateway*h.options.GatewayCount/slice.GetCount())); err != nil {
+		if uploaded, err = h.client.PreloadFiles(ctx, h.files, max(1, min(preloadConcurrencyPerGateway*h.options.GatewayCount, maxPreloadConcurrency)/slice.GetCount())); err != nil {
 			return err
 		}
 	}

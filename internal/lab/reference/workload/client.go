@@ -29,7 +29,7 @@ const (
 	dialTimeout = 2 * time.Second
 	// healthInterval is also the timeout of a health check.
 	healthInterval      = time.Second
-	preloadAttemptCount = 20
+	preloadAttemptCount = 60
 	preloadRetryDelay   = 500 * time.Millisecond
 )
 
