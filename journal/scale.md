@@ -188,3 +188,17 @@ Scaled deadlines left 219 of the 1,022, so these small scaled clusters do not ha
 Committing 200 million records through Raft at the measured 24,600/s would take 2.3 hours. `catalog fill` computes the records in key
 order and writes them through a restore's import path in about three minutes. The cost is realism: the tables start fully
 compacted, so a lookup reads one level.
+
+## Full-size files on 128 gateways
+
+Three hundred members need 126 vCPUs with their emulated links, load and tunnels, so the archive's evening would need about 12,000. The largest run had 1,232.
+
+With 24 members for each 2-vCPU gateway, 32 gateways missed 0.7% while their busiest machine was 89% busy, so the run with 128 had 16 for each. The smaller runs also showed
+players getting 503 from an idle cluster: once a player's gateway had decided to fetch by itself, it marked the request as forwarded, and so gave it the 100 ms
+admission timeout of another gateway's request. A client's read that joined such a request had the same fault. Both were fixed before the run with 128.
+
+The first attempt with 128 failed in its preload: with 1,536 concurrent uploads, one file failed 20 attempts, the last with a dial timeout. The cause was not established.
+With 384, and half of the files, it worked.
+
+The saturated phase collapsed to 26 reads/s for each gateway. The gateways refused 19,607 ranges for saturated uplinks although the links had no limits: a gateway whose own
+machine is saturated takes its holders for slow. Admission by CPU did little, probably because the queues were in the tunnel and the kernel, not in the process. Nothing was tried against that.

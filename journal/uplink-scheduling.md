@@ -3,7 +3,7 @@
 ## Problem
 
 With files and uplinks both at 1/366, 6 to 10% of the worst hour's reads missed their deadline of 1 s plus 2 s per MB. Nobody knew whether
-the archive would too. [Scale](../docs/scale.md#full-size-files-on-real-uplinks) has the command and the current figures.
+the archive would too. [Scale](first-release-runs.md#full-size-files-on-real-uplinks) has the command and the current figures.
 
 It would have. Unscaled, 300 peer processes missed up to 5% of an hour's reads with the cache off, and 0.1% with eight gateways and caches.
 In virtual time, at 69% of the roofline, 0.56% missed, and **all 138 of those files were under 1 MB**.

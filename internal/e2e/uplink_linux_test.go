@@ -109,7 +109,7 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 		sentBytes/time.Since(startedAt).Seconds()/float64(len(sources)*testUplinkRate), peakUtilization, c.getStatus().RepairBytesTotal-repairBytes)
 }
 
-// The latencies are a measurement, and are not asserted. docs/scale.md has those of -uplink-phase 30s.
+// The latencies are a measurement, and are not asserted.
 func TestUplinkLimitHoldsUnderReadsAndRepair(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) {
 		options.GatewayCount, options.Peers = 2, localcluster.GeneratePeers(7)
