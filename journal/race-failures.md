@@ -3,6 +3,8 @@
 - **Client.** One probe that took over 3 s cancelled a request, even with no other gateway to try. A request now moves only
   when another gateway answers a probe, or after 30 s of failed probes. The attempts of one operation share those 30 s.
   The cost: an operation on a single unreachable gateway that keeps its connection open fails later.
+- **Flash crowd test.** It still failed 3 of 8 runs on 2 cores, with connection timeouts: its 300 readers allocated 730 MB of buffers,
+  which stalled the test process under the race detector. A streaming comparison passed 16 of 16 runs, in 4 s instead of 14 s.
 - **Hub.** The heartbeat tests used the real clock, a 500 ms heartbeat and mock peers that do not redial. Their setup took about
   8 s in the failed run, and a session closes after a few silent heartbeats. That explanation comes from the durations; the failure
   was not reproduced. On a fake clock the same assertions passed 200 of 200 runs, without a change to the product.

@@ -51,13 +51,24 @@ func (c *testCluster) collectServedBytes() (byPeer map[uint64]int64, total int64
 	return byPeer, total
 }
 
+// comparingWriter compares without buffering. With -race, the buffers of 300 readers stall the process for seconds.
+type comparingWriter struct{ remaining []byte }
+
+func (w *comparingWriter) Write(data []byte) (int, error) {
+	var isEqual bool
+	if w.remaining, isEqual = bytes.CutPrefix(w.remaining, data); !isEqual {
+		return 0, fmt.Errorf("a write of %d bytes differs from the expected content, of which %d bytes remain", len(data), len(w.remaining))
+	}
+	return len(data), nil
+}
+
 func (c *testCluster) checkReadThrough(gateway *client.Client, file testFile) error {
-	var body bytes.Buffer
+	body := comparingWriter{remaining: file.content}
 	if _, err := gateway.Get(c.t.Context(), file.hash, &body); err != nil {
 		return err
 	}
-	if !bytes.Equal(body.Bytes(), file.content) {
-		return fmt.Errorf("file %s has wrong bytes", file.hash)
+	if len(body.remaining) > 0 {
+		return fmt.Errorf("file %s lacks its last %d bytes", file.hash, len(body.remaining))
 	}
 	return nil
 }
