@@ -162,3 +162,9 @@ unobserved visits and lying peers. At first 35 of its 200 seeds failed. The fixe
 | A transfer wrote copies, and its confirmation was lost. | A failed transfer that moved bytes queues an inventory of its destination (`6ee1266`). |
 
 The last fix is the inventory that was rejected above as incomplete. Abandoned uploads of known content now get one too.
+
+## An empty slot after a deleted copy
+
+Seeds 586 and 1494 of 2,000 refused an upload that the promises allowed. An offline holder still had a deleted generation when the content was uploaded again, so it got a
+slot of the new one. It returned, removed the old copy, kept the empty slot, and left; the slot then blocked the upload. Freeing it at the removal would need a fence, because an
+upload may write to any slot. The slot now starts as evicted, so the ordinary order fences and frees it.

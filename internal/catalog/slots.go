@@ -95,9 +95,12 @@ func (t *shardTransaction) assignSlots(volume *Volume, previousGeneration uint64
 			holder := &volume.Holders[index]
 			switch isOnline := !slices.Contains(command.OfflinePeerIds, holder.PeerID); {
 			case holder.Unremoved.Contains(previousGeneration) != hasContent:
-			case holder.State == HolderExpired && (hasContent || command.TargetCount == 0):
-			case hasContent && !isOnline:
-				freeCount--
+			case holder.State == HolderExpired && command.TargetCount == 0:
+			case hasContent && (!isOnline || holder.State == HolderExpired):
+				// The slot only counts the old copy, so it is evicted from the start. That order removes earlier generations too.
+				if holder.Unremoved = holder.Unremoved.Union(seqset.Of(volume.LastGeneration)); holder.State != HolderExpired {
+					freeCount--
+				}
 			case hasContent, isOnline && holder.State != HolderExpired && min(freeCount, targetCount) > 0:
 				freeCount, targetCount = freeCount-1, targetCount-1
 			default:
