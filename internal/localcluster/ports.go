@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"syscall"
 )
 
 const (
@@ -40,6 +42,11 @@ func (l *layout) reservePorts() (reservation net.Listener, err error) {
 }
 
 func (l *layout) checkPorts() error {
+	// A child that was forked meanwhile would keep a port busy until its exec. On macOS, Listen takes this lock itself.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for offset := range l.countPorts() {
 		listener, err := net.Listen("tcp", l.getAddress(offset))
 		if err != nil {
