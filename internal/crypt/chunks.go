@@ -29,6 +29,9 @@ func (r ChunkRange) ExtendTo(alignment, fileSize int64) ChunkRange {
 	return ChunkRange{r.First / alignment * alignment, min((r.End+alignment-1)/alignment*alignment, CountChunks(fileSize))}
 }
 
+// ContainsChunk reports whether r has the chunk at index.
+func (r ChunkRange) ContainsChunk(index int64) bool { return r.First <= index && index < r.End }
+
 // CountChunks returns the number of chunks in r.
 func (r ChunkRange) CountChunks() int64 { return r.End - r.First }
 

@@ -2,7 +2,7 @@
 //
 // Each holder has a short window of requests and gets further chunks as it delivers, so the holders share a range in
 // proportion to the uplink that they have free. A chunk that is late is requested again from the holder that can
-// deliver it first. Every chunk is authenticated before it is reported. journal/read-path.md has the measurements.
+// deliver it first. Every chunk is authenticated before it is reported. journal/fetch-scheduler.md has the measurements.
 package fetch
 
 import (
@@ -57,9 +57,9 @@ type Sink interface {
 type Terms struct {
 	// Deadline orders the requests. A range that is late continues, unless the uplinks are overloaded.
 	Deadline time.Time
-	// IsBulk marks a part of a long download, which yields to other reads and is never late.
+	// IsBulk marks a part of a long download, which yields to other reads.
 	IsBulk bool
-	// IsContinuation exempts a range from admission, because a refusal would waste the parts before it.
+	// IsContinuation lets a range wait longer for admission, because a refusal would waste the parts before it.
 	IsContinuation bool
 	ClientID       uint32
 }

@@ -59,7 +59,7 @@ func (t *transfer) predictChunk(chunkIndex int64) float64 {
 	seconds := responseTimeout.Seconds()
 	for index := range t.holders {
 		for _, r := range t.holders[index].requests {
-			if r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End {
+			if r.chunks.ContainsChunk(chunkIndex) {
 				seconds = min(seconds, r.remainingSeconds)
 			}
 		}

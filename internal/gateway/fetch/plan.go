@@ -66,7 +66,7 @@ func (h *holder) isUsable(now time.Time) bool {
 }
 
 func (h *holder) hasRequested(chunkIndex int64) bool {
-	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.chunks.First <= chunkIndex && chunkIndex < r.chunks.End })
+	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.chunks.ContainsChunk(chunkIndex) })
 }
 
 // sumCapacity returns the total uplink of the healthy holders, in bytes per second.
