@@ -13,7 +13,7 @@ func TestPackageBoundaries(t *testing.T) {
 	// Each value lists prefixes of the paths that the package must not import, directly or indirectly.
 	for name, forbiddenPrefixes := range map[string][]string{
 		"client":               {"internal/"},
-		"cmd/holdfast":         {"internal/lab/", "internal/testutil", "internal/liveness/livenesstest"},
+		"cmd/holdfast":         {"internal/lab/", "internal/testutil", "internal/clustertest", "internal/liveness/livenesstest"},
 		"internal/peer":        {"internal/catalog", "internal/consensus", "internal/gateway", "internal/hub", "internal/policy"},
 		"internal/gatewayd":    {"internal/catalog", "internal/consensus", "internal/pack", "internal/policy"},
 		"internal/s3api":       {"internal/httpapi"},
