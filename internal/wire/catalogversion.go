@@ -16,8 +16,10 @@ var GetProgramVersion = link.Method[Empty, ProgramVersion]{ID: 72, Name: "GetPro
 const (
 	// CatalogVersion2 has the commands that release 1 would reject or apply differently.
 	CatalogVersion2 uint32 = 2
+	// CatalogVersion3 has the commands and fields that a program of version 2 would reject or ignore.
+	CatalogVersion3 uint32 = 3
 	// CurrentCatalogVersion is the highest version that this program implements.
-	CurrentCatalogVersion = CatalogVersion2
+	CurrentCatalogVersion = CatalogVersion3
 )
 
 // HasCatalogVersion reports whether every coordinator implements version. The directory may be nil.
