@@ -146,22 +146,33 @@ type Completion struct {
 	Verify func() error
 }
 
+// IsWholeFile reports whether parts, of which there is at least one, are the consecutive slices of one file.
+func IsWholeFile(parts []*Object) bool {
+	var offset int64
+	for _, part := range parts {
+		if !bytes.Equal(part.Sha256, parts[0].Sha256) || part.Offset != offset {
+			return false
+		}
+		offset += part.Size
+	}
+	return offset == parts[0].FileSize
+}
+
 // CompleteUpload joins parts into one file, names it and ends the upload. It takes as long as reading and
 // uploading the object, unless the parts are the consecutive slices of one file that has enough copies.
 func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, completion Completion) (*Object, error) {
 	if len(completion.Parts) == 0 {
 		return nil, fmt.Errorf("%w: the list of parts is empty", ErrInvalidPart)
 	}
-	object, first, isOneFile := completion.Attributes.newObject(), completion.Parts[0], true
+	object, first := completion.Attributes.newObject(), completion.Parts[0]
 	object.UploadId, object.CompletionDigest = uploadID, completion.RequestDigest
 	for _, part := range completion.Parts {
-		isOneFile = isOneFile && bytes.Equal(part.Sha256, first.Sha256) && part.Offset == object.Size
 		object.Size += part.Size
 		object.PartSizes = append(object.PartSizes, part.Size)
 	}
 	change := &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Condition: completion.Condition}
 	var err error
-	if isOneFile && object.Size == first.FileSize {
+	if IsWholeFile(completion.Parts) {
 		object.Sha256, object.FileId, object.FileSize = first.Sha256, first.FileId, first.FileSize
 		object, err = s.completeFromFile(ctx, object, change, completion)
 	} else {

@@ -422,8 +422,10 @@ type ObjectRecord struct {
 	CompletionDigest []byte `protobuf:"bytes,13,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
 	// The latest modified_ms of the key's earlier versions, if that is not in an earlier second. The shard's leader sets it.
 	EarlierModifiedMs int64 `protobuf:"varint,14,opt,name=earlier_modified_ms,json=earlierModifiedMs,proto3" json:"earlier_modified_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set for a part that was copied from the upload's own key, if the upload sets no header that the source lacks.
+	IsSelfCopy    bool `protobuf:"varint,15,opt,name=is_self_copy,json=isSelfCopy,proto3" json:"is_self_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectRecord) Reset() {
@@ -552,6 +554,13 @@ func (x *ObjectRecord) GetEarlierModifiedMs() int64 {
 		return x.EarlierModifiedMs
 	}
 	return 0
+}
+
+func (x *ObjectRecord) GetIsSelfCopy() bool {
+	if x != nil {
+		return x.IsSelfCopy
+	}
+	return false
 }
 
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
@@ -1940,7 +1949,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eBucketSettings\x12\x1f\n" +
 	"\vpublic_read\x18\x01 \x01(\bR\n" +
 	"publicRead\x12\x1a\n" +
-	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xf1\x03\n" +
+	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\x93\x04\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1959,7 +1968,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06offset\x18\v \x01(\x03R\x06offset\x12\x1b\n" +
 	"\tfile_size\x18\f \x01(\x03R\bfileSize\x12+\n" +
 	"\x11completion_digest\x18\r \x01(\fR\x10completionDigest\x12.\n" +
-	"\x13earlier_modified_ms\x18\x0e \x01(\x03R\x11earlierModifiedMs\"8\n" +
+	"\x13earlier_modified_ms\x18\x0e \x01(\x03R\x11earlierModifiedMs\x12 \n" +
+	"\fis_self_copy\x18\x0f \x01(\bR\n" +
+	"isSelfCopy\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
