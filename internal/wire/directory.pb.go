@@ -266,8 +266,16 @@ type Directory struct {
 	CatalogVersion uint32 `protobuf:"varint,11,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// These invitations admit no new peer. Their peers stay.
 	ClosedInvitationIds []uint64 `protobuf:"fixed64,12,rep,packed,name=closed_invitation_ids,json=closedInvitationIds,proto3" json:"closed_invitation_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Orders the epochs: a restore's Unix time, above that of every epoch which it knows. Zero after init, and after a
+	// restore by an earlier release.
+	EpochTimeMs int64 `protobuf:"varint,40,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
+	// The credentials that were revoked, and how often each peer and invitation was readmitted, at catalog version 3.
+	// With them, a revocation that a rollback lost can be told from one that was undone.
+	RevokedAccessKeys           []string          `protobuf:"bytes,41,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
+	PeerReadmissionCounts       map[uint64]uint32 `protobuf:"bytes,42,rep,name=peer_readmission_counts,json=peerReadmissionCounts,proto3" json:"peer_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	InvitationReadmissionCounts map[uint64]uint32 `protobuf:"bytes,43,rep,name=invitation_readmission_counts,json=invitationReadmissionCounts,proto3" json:"invitation_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -380,6 +388,34 @@ func (x *Directory) GetCatalogVersion() uint32 {
 func (x *Directory) GetClosedInvitationIds() []uint64 {
 	if x != nil {
 		return x.ClosedInvitationIds
+	}
+	return nil
+}
+
+func (x *Directory) GetEpochTimeMs() int64 {
+	if x != nil {
+		return x.EpochTimeMs
+	}
+	return 0
+}
+
+func (x *Directory) GetRevokedAccessKeys() []string {
+	if x != nil {
+		return x.RevokedAccessKeys
+	}
+	return nil
+}
+
+func (x *Directory) GetPeerReadmissionCounts() map[uint64]uint32 {
+	if x != nil {
+		return x.PeerReadmissionCounts
+	}
+	return nil
+}
+
+func (x *Directory) GetInvitationReadmissionCounts() map[uint64]uint32 {
+	if x != nil {
+		return x.InvitationReadmissionCounts
 	}
 	return nil
 }
@@ -690,8 +726,11 @@ type UpdateDirectoryRequest struct {
 	// Makes a revoked invitation a closed one.
 	ReadmitInvitationId uint64      `protobuf:"fixed64,13,opt,name=readmit_invitation_id,json=readmitInvitationId,proto3" json:"readmit_invitation_id,omitempty"`
 	RaiseRedundancy     *Redundancy `protobuf:"bytes,20,opt,name=raise_redundancy,json=raiseRedundancy,proto3" json:"raise_redundancy,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A directory of a lost history. The root group adopts its revocations and, within one epoch, exceeds its version.
+	// It needs catalog version 3.
+	MergeDirectory *Directory `protobuf:"bytes,41,opt,name=merge_directory,json=mergeDirectory,proto3" json:"merge_directory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -825,6 +864,13 @@ func (x *UpdateDirectoryRequest) GetReadmitInvitationId() uint64 {
 func (x *UpdateDirectoryRequest) GetRaiseRedundancy() *Redundancy {
 	if x != nil {
 		return x.RaiseRedundancy
+	}
+	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetMergeDirectory() *Directory {
+	if x != nil {
+		return x.MergeDirectory
 	}
 	return nil
 }
@@ -1138,7 +1184,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xad\x04\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x87\b\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1152,7 +1198,17 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x16revoked_invitation_ids\x18\n" +
 	" \x03(\x06R\x14revokedInvitationIds\x12'\n" +
 	"\x0fcatalog_version\x18\v \x01(\rR\x0ecatalogVersion\x122\n" +
-	"\x15closed_invitation_ids\x18\f \x03(\x06R\x13closedInvitationIds\"B\n" +
+	"\x15closed_invitation_ids\x18\f \x03(\x06R\x13closedInvitationIds\x12\"\n" +
+	"\repoch_time_ms\x18( \x01(\x03R\vepochTimeMs\x12.\n" +
+	"\x13revoked_access_keys\x18) \x03(\tR\x11revokedAccessKeys\x12k\n" +
+	"\x17peer_readmission_counts\x18* \x03(\v23.holdfast.wire.Directory.PeerReadmissionCountsEntryR\x15peerReadmissionCounts\x12}\n" +
+	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x1aH\n" +
+	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +
+	" InvitationReadmissionCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\"\x95\x01\n" +
@@ -1175,7 +1231,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd8\x05\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9b\x06\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1193,7 +1249,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x13close_invitation_id\x18\v \x01(\x06R\x11closeInvitationId\x12&\n" +
 	"\x0freadmit_peer_id\x18\f \x01(\x06R\rreadmitPeerId\x122\n" +
 	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\x12D\n" +
-	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\"~\n" +
+	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
+	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
@@ -1231,7 +1288,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1248,27 +1305,32 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Observation)(nil),            // 12: holdfast.wire.Observation
 	(*PeerRecord)(nil),             // 13: holdfast.wire.PeerRecord
 	(*ImportHistoryRequest)(nil),   // 14: holdfast.wire.ImportHistoryRequest
-	(*PeerSpec)(nil),               // 15: holdfast.wire.PeerSpec
+	nil,                            // 15: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 16: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	(*PeerSpec)(nil),               // 17: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
 	4,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
 	5,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	6,  // 4: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 5: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 6: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	5,  // 7: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 8: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	10, // 9: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	13, // 10: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	15, // 11: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	12, // 12: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	16, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	6,  // 6: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 7: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 8: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	5,  // 9: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 10: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	10, // 11: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 12: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	13, // 13: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	17, // 14: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	12, // 15: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1284,7 +1346,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,9 +30,12 @@ type HistoryPosition struct {
 	// Random for each leadership.
 	TermId uint64 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	// The number of Raft commands applied.
-	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangeCount uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The shard's ShardMeta.generation_base and placement_base. In a command they need catalog version 3.
+	GenerationBase uint64 `protobuf:"varint,4,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	PlacementBase  uint32 `protobuf:"varint,5,opt,name=placement_base,json=placementBase,proto3" json:"placement_base,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryPosition) Reset() {
@@ -86,6 +89,226 @@ func (x *HistoryPosition) GetChangeCount() uint64 {
 	return 0
 }
 
+func (x *HistoryPosition) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetPlacementBase() uint32 {
+	if x != nil {
+		return x.PlacementBase
+	}
+	return 0
+}
+
+// WitnessFields extends every request that a gateway sends to a shard's leader, and its response. The encoding is
+// appended to that of the message, so no such message may use this field number. Earlier releases ignore it.
+type WitnessFields struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Report        *WitnessReport         `protobuf:"bytes,2047,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessFields) Reset() {
+	*x = WitnessFields{}
+	mi := &file_wire_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessFields) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessFields) ProtoMessage() {}
+
+func (x *WitnessFields) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessFields.ProtoReflect.Descriptor instead.
+func (*WitnessFields) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WitnessFields) GetReport() *WitnessReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type WitnessReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a request, the latest position that the gateway knows, if any. In a response, the shard's position.
+	Position *HistoryPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// In a request, the gateway's address and the epoch of its directory. A leader of another epoch refuses the request.
+	GatewayAddress string `protobuf:"bytes,2,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
+	Epoch          uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_wire_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessReport) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetGatewayAddress() string {
+	if x != nil {
+		return x.GatewayAddress
+	}
+	return ""
+}
+
+func (x *WitnessReport) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// ShareConfirmationRequest asks a voter whether its process has known the shard's history to be confirmed.
+type ShareConfirmationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The leader's term if that is confirmed, or zero.
+	ConfirmedTermId uint64 `protobuf:"fixed64,2,opt,name=confirmed_term_id,json=confirmedTermId,proto3" json:"confirmed_term_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ShareConfirmationRequest) Reset() {
+	*x = ShareConfirmationRequest{}
+	mi := &file_wire_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareConfirmationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareConfirmationRequest) ProtoMessage() {}
+
+func (x *ShareConfirmationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareConfirmationRequest.ProtoReflect.Descriptor instead.
+func (*ShareConfirmationRequest) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShareConfirmationRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShareConfirmationRequest) GetConfirmedTermId() uint64 {
+	if x != nil {
+		return x.ConfirmedTermId
+	}
+	return 0
+}
+
+type ShareConfirmationResponse struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	HasConfirmedHistory bool                   `protobuf:"varint,1,opt,name=has_confirmed_history,json=hasConfirmedHistory,proto3" json:"has_confirmed_history,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ShareConfirmationResponse) Reset() {
+	*x = ShareConfirmationResponse{}
+	mi := &file_wire_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareConfirmationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareConfirmationResponse) ProtoMessage() {}
+
+func (x *ShareConfirmationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareConfirmationResponse.ProtoReflect.Descriptor instead.
+func (*ShareConfirmationResponse) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShareConfirmationResponse) GetHasConfirmedHistory() bool {
+	if x != nil {
+		return x.HasConfirmedHistory
+	}
+	return false
+}
+
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
 type ShardHistory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -103,7 +326,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[1]
+	mi := &file_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +338,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[1]
+	mi := &file_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +351,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{1}
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -184,7 +407,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[2]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +419,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[2]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +432,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{2}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -293,14 +516,16 @@ func (*HistoryCommand_PinFiles) isHistoryCommand_Command() {}
 type BeginRollback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gateway's position. When set, the command applies only if the shard's history lacks it.
-	LostPosition  *HistoryPosition `protobuf:"bytes,1,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostPosition *HistoryPosition `protobuf:"bytes,1,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
+	// True ends anonymous reads of every bucket. It needs catalog version 3.
+	ClosesPublicBuckets bool `protobuf:"varint,2,opt,name=closes_public_buckets,json=closesPublicBuckets,proto3" json:"closes_public_buckets,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +537,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +550,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -333,6 +558,13 @@ func (x *BeginRollback) GetLostPosition() *HistoryPosition {
 		return x.LostPosition
 	}
 	return nil
+}
+
+func (x *BeginRollback) GetClosesPublicBuckets() bool {
+	if x != nil {
+		return x.ClosesPublicBuckets
+	}
+	return false
 }
 
 // RecoveryProgress fails with CodeAborted unless rollback_time_ms is that of the shard's last rollback.
@@ -351,7 +583,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +595,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +608,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -425,7 +657,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +669,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +682,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -480,7 +712,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +724,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +737,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -533,11 +765,24 @@ var File_wire_history_proto protoreflect.FileDescriptor
 
 const file_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/history.proto\x12\rholdfast.wire\"c\n" +
+	"\x12wire/history.proto\x12\rholdfast.wire\"\xb3\x01\n" +
 	"\x0fHistoryPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\"\xc0\x01\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12'\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\x12%\n" +
+	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"F\n" +
+	"\rWitnessFields\x125\n" +
+	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\x8a\x01\n" +
+	"\rWitnessReport\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12'\n" +
+	"\x0fgateway_address\x18\x02 \x01(\tR\x0egatewayAddress\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\\\n" +
+	"\x18ShareConfirmationRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
+	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\"O\n" +
+	"\x19ShareConfirmationResponse\x122\n" +
+	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
@@ -550,9 +795,10 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x0ebegin_rollback\x18\x03 \x01(\v2\x1c.holdfast.wire.BeginRollbackH\x00R\rbeginRollback\x12J\n" +
 	"\x0frecord_progress\x18\x04 \x01(\v2\x1f.holdfast.wire.RecoveryProgressH\x00R\x0erecordProgress\x12=\n" +
 	"\tpin_files\x18\x05 \x01(\v2\x1e.holdfast.wire.PinFilesRequestH\x00R\bpinFilesB\t\n" +
-	"\acommand\"T\n" +
+	"\acommand\"\x88\x01\n" +
 	"\rBeginRollback\x12C\n" +
-	"\rlost_position\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\flostPosition\"\xe4\x01\n" +
+	"\rlost_position\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\flostPosition\x122\n" +
+	"\x15closes_public_buckets\x18\x02 \x01(\bR\x13closesPublicBuckets\"\xe4\x01\n" +
 	"\x10RecoveryProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10rollback_time_ms\x18\x02 \x01(\x03R\x0erollbackTimeMs\x120\n" +
@@ -582,29 +828,35 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_history_proto_goTypes = []any{
-	(*HistoryPosition)(nil),  // 0: holdfast.wire.HistoryPosition
-	(*ShardHistory)(nil),     // 1: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),   // 2: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),    // 3: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil), // 4: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),  // 5: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),   // 6: holdfast.wire.RecoveryStatus
-	nil,                      // 7: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*HistoryPosition)(nil),           // 0: holdfast.wire.HistoryPosition
+	(*WitnessFields)(nil),             // 1: holdfast.wire.WitnessFields
+	(*WitnessReport)(nil),             // 2: holdfast.wire.WitnessReport
+	(*ShareConfirmationRequest)(nil),  // 3: holdfast.wire.ShareConfirmationRequest
+	(*ShareConfirmationResponse)(nil), // 4: holdfast.wire.ShareConfirmationResponse
+	(*ShardHistory)(nil),              // 5: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),            // 6: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),             // 7: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),          // 8: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),           // 9: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),            // 10: holdfast.wire.RecoveryStatus
+	nil,                               // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
-	3, // 0: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	4, // 1: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	5, // 2: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0, // 3: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	1, // 4: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	7, // 5: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: holdfast.wire.WitnessFields.report:type_name -> holdfast.wire.WitnessReport
+	0,  // 1: holdfast.wire.WitnessReport.position:type_name -> holdfast.wire.HistoryPosition
+	7,  // 2: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	8,  // 3: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	9,  // 4: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 5: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	5,  // 6: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	11, // 7: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -612,7 +864,7 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[2].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[6].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
@@ -624,7 +876,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
