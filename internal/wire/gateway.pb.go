@@ -408,6 +408,8 @@ type CopyFilesResponse struct {
 	TransferredBytes int64 `protobuf:"varint,2,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The first failure; empty when every file succeeded.
 	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The destination refused a file for lack of space.
+	IsDestinationFull bool `protobuf:"varint,4,opt,name=is_destination_full,json=isDestinationFull,proto3" json:"is_destination_full,omitempty"`
 	// By generation. Release 1 returns none.
 	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -463,6 +465,13 @@ func (x *CopyFilesResponse) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *CopyFilesResponse) GetIsDestinationFull() bool {
+	if x != nil {
+		return x.IsDestinationFull
+	}
+	return false
 }
 
 func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
@@ -742,11 +751,12 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\tplacement\x18\x05 \x01(\rR\tplacement\x12\x16\n" +
 	"\x06staged\x18\x06 \x01(\bR\x06staged\x12'\n" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
-	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\"\xfd\x01\n" +
+	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\"\xad\x02\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\x12D\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12.\n" +
+	"\x13is_destination_full\x18\x04 \x01(\bR\x11isDestinationFull\x12D\n" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

@@ -90,35 +90,43 @@ const (
 	ChangeHolder_CHANGE_FENCE       ChangeHolder_Change = 6
 	ChangeHolder_CHANGE_FORGET      ChangeHolder_Change = 7
 	ChangeHolder_CHANGE_CANCEL_DROP ChangeHolder_Change = 8
-	// An expired holder takes a slot for each copy that it may have, free or not. It needs catalog version 2.
+	// An expired holder takes a slot for each copy on record, free or not. Proposed only at catalog version 2.
 	ChangeHolder_CHANGE_REJOIN ChangeHolder_Change = 9
+	// An expired holder takes all its earlier slots, free or not. It needs catalog version 3.
+	ChangeHolder_CHANGE_REJOIN_ALL_SLOTS ChangeHolder_Change = 10
+	// Ends a drop that the peer refuses from now on, so that its copies count again. It needs catalog version 3.
+	ChangeHolder_CHANGE_REVOKE_DROP ChangeHolder_Change = 11
 )
 
 // Enum value maps for ChangeHolder_Change.
 var (
 	ChangeHolder_Change_name = map[int32]string{
-		0: "CHANGE_UNSPECIFIED",
-		1: "CHANGE_ACTIVATE",
-		2: "CHANGE_EXPIRE",
-		3: "CHANGE_READMIT",
-		4: "CHANGE_BEGIN_DROP",
-		5: "CHANGE_FINISH_DROP",
-		6: "CHANGE_FENCE",
-		7: "CHANGE_FORGET",
-		8: "CHANGE_CANCEL_DROP",
-		9: "CHANGE_REJOIN",
+		0:  "CHANGE_UNSPECIFIED",
+		1:  "CHANGE_ACTIVATE",
+		2:  "CHANGE_EXPIRE",
+		3:  "CHANGE_READMIT",
+		4:  "CHANGE_BEGIN_DROP",
+		5:  "CHANGE_FINISH_DROP",
+		6:  "CHANGE_FENCE",
+		7:  "CHANGE_FORGET",
+		8:  "CHANGE_CANCEL_DROP",
+		9:  "CHANGE_REJOIN",
+		10: "CHANGE_REJOIN_ALL_SLOTS",
+		11: "CHANGE_REVOKE_DROP",
 	}
 	ChangeHolder_Change_value = map[string]int32{
-		"CHANGE_UNSPECIFIED": 0,
-		"CHANGE_ACTIVATE":    1,
-		"CHANGE_EXPIRE":      2,
-		"CHANGE_READMIT":     3,
-		"CHANGE_BEGIN_DROP":  4,
-		"CHANGE_FINISH_DROP": 5,
-		"CHANGE_FENCE":       6,
-		"CHANGE_FORGET":      7,
-		"CHANGE_CANCEL_DROP": 8,
-		"CHANGE_REJOIN":      9,
+		"CHANGE_UNSPECIFIED":      0,
+		"CHANGE_ACTIVATE":         1,
+		"CHANGE_EXPIRE":           2,
+		"CHANGE_READMIT":          3,
+		"CHANGE_BEGIN_DROP":       4,
+		"CHANGE_FINISH_DROP":      5,
+		"CHANGE_FENCE":            6,
+		"CHANGE_FORGET":           7,
+		"CHANGE_CANCEL_DROP":      8,
+		"CHANGE_REJOIN":           9,
+		"CHANGE_REJOIN_ALL_SLOTS": 10,
+		"CHANGE_REVOKE_DROP":      11,
 	}
 )
 
@@ -1411,8 +1419,10 @@ type EvictCopies struct {
 	VerifiedPeerId uint64 `protobuf:"fixed64,5,opt,name=verified_peer_id,json=verifiedPeerId,proto3" json:"verified_peer_id,omitempty"`
 	// Holders that do not confirm their removals, and whose slots therefore count.
 	UnresponsivePeerIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unresponsive_peer_ids,json=unresponsivePeerIds,proto3" json:"unresponsive_peer_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The initial copies that the holder is owed stay on record, for delivery to any peer. It needs catalog version 3.
+	KeepsOwed     bool `protobuf:"varint,7,opt,name=keeps_owed,json=keepsOwed,proto3" json:"keeps_owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvictCopies) Reset() {
@@ -1485,6 +1495,13 @@ func (x *EvictCopies) GetUnresponsivePeerIds() []uint64 {
 		return x.UnresponsivePeerIds
 	}
 	return nil
+}
+
+func (x *EvictCopies) GetKeepsOwed() bool {
+	if x != nil {
+		return x.KeepsOwed
+	}
+	return false
 }
 
 // PurgeRecords deletes the records of dead generations whose removal is confirmed, and then an empty volume's own.
@@ -1610,7 +1627,9 @@ type CopyUpdate struct {
 	// Initial copies that will not be delivered.
 	Cancelled []byte `protobuf:"bytes,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// Surplus copies that an expired holder is to remove. It applies to no other holder. Proposed only by release 1.
-	Evicted       []byte `protobuf:"bytes,10,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Evicted []byte `protobuf:"bytes,10,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// Read back intact, so that an earlier failure no longer counts. It needs catalog version 3.
+	Verified      []byte `protobuf:"bytes,11,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1730,13 @@ func (x *CopyUpdate) GetCancelled() []byte {
 func (x *CopyUpdate) GetEvicted() []byte {
 	if x != nil {
 		return x.Evicted
+	}
+	return nil
+}
+
+func (x *CopyUpdate) GetVerified() []byte {
+	if x != nil {
+		return x.Verified
 	}
 	return nil
 }
@@ -2077,12 +2103,12 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
 	"\x06staged\x18\x03 \x01(\bR\x06staged\x12 \n" +
-	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\x91\x03\n" +
+	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\xc6\x03\n" +
 	"\fChangeHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12=\n" +
 	"\x06change\x18\x03 \x01(\x0e2%.holdfast.catalog.ChangeHolder.ChangeR\x06change\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\xdb\x01\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\x90\x02\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_ACTIVATE\x10\x01\x12\x11\n" +
@@ -2093,7 +2119,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fCHANGE_FENCE\x10\x06\x12\x11\n" +
 	"\rCHANGE_FORGET\x10\a\x12\x16\n" +
 	"\x12CHANGE_CANCEL_DROP\x10\b\x12\x11\n" +
-	"\rCHANGE_REJOIN\x10\t\"\xe7\x01\n" +
+	"\rCHANGE_REJOIN\x10\t\x12\x1b\n" +
+	"\x17CHANGE_REJOIN_ALL_SLOTS\x10\n" +
+	"\x12\x16\n" +
+	"\x12CHANGE_REVOKE_DROP\x10\v\"\x86\x02\n" +
 	"\vEvictCopies\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
@@ -2101,13 +2130,15 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"slot_count\x18\x04 \x01(\rR\tslotCount\x12(\n" +
 	"\x10verified_peer_id\x18\x05 \x01(\x06R\x0everifiedPeerId\x122\n" +
-	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\"+\n" +
+	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\x12\x1d\n" +
+	"\n" +
+	"keeps_owed\x18\a \x01(\bR\tkeepsOwed\"+\n" +
 	"\fPurgeRecords\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"\x94\x01\n" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
-	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\x90\x02\n" +
+	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xac\x02\n" +
 	"\n" +
 	"CopyUpdate\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
@@ -2120,7 +2151,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\aremoved\x18\b \x01(\fR\aremoved\x12\x1c\n" +
 	"\tcancelled\x18\t \x01(\fR\tcancelled\x12\x18\n" +
 	"\aevicted\x18\n" +
-	" \x01(\fR\aevicted\"\xe1\x01\n" +
+	" \x01(\fR\aevicted\x12\x1a\n" +
+	"\bverified\x18\v \x01(\fR\bverified\"\xe1\x01\n" +
 	"\bRootMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
