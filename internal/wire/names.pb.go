@@ -30,6 +30,8 @@ const (
 	NameTable_NAME_TABLE_UNSPECIFIED NameTable = 0
 	// Bucket -> BucketRecord.
 	NameTable_NAME_TABLE_BUCKETS NameTable = 66
+	// The table's byte alone -> ChangeLog.
+	NameTable_NAME_TABLE_CHANGE_LOG NameTable = 76
 	// Bucket, NUL, key -> ObjectRecord.
 	NameTable_NAME_TABLE_OBJECTS NameTable = 79
 	// Upload ID, part number in 2 bytes -> ObjectRecord.
@@ -47,6 +49,7 @@ var (
 	NameTable_name = map[int32]string{
 		0:  "NAME_TABLE_UNSPECIFIED",
 		66: "NAME_TABLE_BUCKETS",
+		76: "NAME_TABLE_CHANGE_LOG",
 		79: "NAME_TABLE_OBJECTS",
 		80: "NAME_TABLE_PARTS",
 		82: "NAME_TABLE_RELEASED",
@@ -56,6 +59,7 @@ var (
 	NameTable_value = map[string]int32{
 		"NAME_TABLE_UNSPECIFIED": 0,
 		"NAME_TABLE_BUCKETS":     66,
+		"NAME_TABLE_CHANGE_LOG":  76,
 		"NAME_TABLE_OBJECTS":     79,
 		"NAME_TABLE_PARTS":       80,
 		"NAME_TABLE_RELEASED":    82,
@@ -214,6 +218,8 @@ const (
 	NameResult_STATUS_NO_FILE          NameResult_Status = 5
 	NameResult_STATUS_CONDITION_FAILED NameResult_Status = 6
 	NameResult_STATUS_EXPIRED          NameResult_Status = 7
+	// Another change of the key reached the shard after fence_sequence. The gateway may send the next attempt.
+	NameResult_STATUS_OVERTAKEN NameResult_Status = 8
 )
 
 // Enum value maps for NameResult_Status.
@@ -227,6 +233,7 @@ var (
 		5: "STATUS_NO_FILE",
 		6: "STATUS_CONDITION_FAILED",
 		7: "STATUS_EXPIRED",
+		8: "STATUS_OVERTAKEN",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":               0,
@@ -237,6 +244,7 @@ var (
 		"STATUS_NO_FILE":          5,
 		"STATUS_CONDITION_FAILED": 6,
 		"STATUS_EXPIRED":          7,
+		"STATUS_OVERTAKEN":        8,
 	}
 )
 
@@ -264,7 +272,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -276,7 +284,10 @@ type BucketRecord struct {
 	// Random, so that a gateway recognizes the version that it wrote.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent until it is first set, which needs catalog version 2. Only shard 0's value counts.
-	Settings      *BucketSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *BucketSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For STATE_DELETING: the shard may still have multipart uploads, which it aborts once it learns that the bucket was
+	// deleted. It needs catalog version 3.
+	KeepsUploads  bool `protobuf:"varint,6,opt,name=keeps_uploads,json=keepsUploads,proto3" json:"keeps_uploads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +355,13 @@ func (x *BucketRecord) GetSettings() *BucketSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *BucketRecord) GetKeepsUploads() bool {
+	if x != nil {
+		return x.KeepsUploads
+	}
+	return false
 }
 
 type BucketSettings struct {
@@ -808,6 +826,7 @@ type NameCommand struct {
 	//	*NameCommand_AddReference
 	//	*NameCommand_AbortReferences
 	//	*NameCommand_SettleReferences
+	//	*NameCommand_CancelChange
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -895,6 +914,15 @@ func (x *NameCommand) GetSettleReferences() *SettleReferences {
 	return nil
 }
 
+func (x *NameCommand) GetCancelChange() *FileReference {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_CancelChange); ok {
+			return x.CancelChange
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -920,6 +948,12 @@ type NameCommand_SettleReferences struct {
 	SettleReferences *SettleReferences `protobuf:"bytes,5,opt,name=settle_references,json=settleReferences,proto3,oneof"`
 }
 
+type NameCommand_CancelChange struct {
+	// Refuses the change whose operation ID is the reference, and releases the reference, unless the change has its
+	// final result. file_id is empty for a change without an object. It needs catalog version 3.
+	CancelChange *FileReference `protobuf:"bytes,6,opt,name=cancel_change,json=cancelChange,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -930,11 +964,16 @@ func (*NameCommand_AbortReferences) isNameCommand_Command() {}
 
 func (*NameCommand_SettleReferences) isNameCommand_Command() {}
 
+func (*NameCommand_CancelChange) isNameCommand_Command() {}
+
 // SetBucket replaces an older version. Only an active version is accepted while the shard has names in the bucket.
 type SetBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Record        *BucketRecord          `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Record *BucketRecord          `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// As in ChangeName. The key is recorded if the shard has record afterwards.
+	RequestKey    []byte      `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Deadline      *LeaderTime `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +1022,20 @@ func (x *SetBucket) GetRecord() *BucketRecord {
 	return nil
 }
 
+func (x *SetBucket) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *SetBucket) GetDeadline() *LeaderTime {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // ChangeName changes an object or a multipart upload. A repeated command returns the first result.
 type ChangeName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -996,8 +1049,18 @@ type ChangeName struct {
 	Object      *ObjectRecord    `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`
 	Upload      *MultipartRecord `protobuf:"bytes,8,opt,name=upload,proto3" json:"upload,omitempty"`
 	Condition   *NameCondition   `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
-	// Increases when the gateway repeats the change after STATUS_BUCKET_INACTIVE. Lower attempts stay refused.
-	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Increases when the gateway repeats the change after a refusal that is not final. Lower attempts stay refused.
+	Attempt uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The shard's ChangeLog.sequence at a time when the client still waited for its answer. The change replaces nothing
+	// that reached the shard later. With it, the shard also sets the object's times, applies the condition to a part, and
+	// uses request_key. It needs catalog version 3.
+	FenceSequence *uint64 `protobuf:"varint,11,opt,name=fence_sequence,json=fenceSequence,proto3,oneof" json:"fence_sequence,omitempty"`
+	// Equal for all attempts of one client request, on any gateway. Only the first to succeed takes effect.
+	RequestKey []byte `protobuf:"bytes,12,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// For a move, the reference of the version that is copied. The shard returns it to the request's other attempts.
+	SourceReference []byte `protobuf:"bytes,13,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
+	// The leader proposes the change only until then, and otherwise answers CodeAborted.
+	Deadline      *LeaderTime `protobuf:"bytes,14,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1165,223 @@ func (x *ChangeName) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *ChangeName) GetFenceSequence() uint64 {
+	if x != nil && x.FenceSequence != nil {
+		return *x.FenceSequence
+	}
+	return 0
+}
+
+func (x *ChangeName) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *ChangeName) GetSourceReference() []byte {
+	if x != nil {
+		return x.SourceReference
+	}
+	return nil
+}
+
+func (x *ChangeName) GetDeadline() *LeaderTime {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+// LeaderTime is a reading of a leader's monotonic clock.
+type LeaderTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in NameCursor.
+	TermId        uint64 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	ElapsedMs     int64  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderTime) Reset() {
+	*x = LeaderTime{}
+	mi := &file_wire_names_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderTime) ProtoMessage() {}
+
+func (x *LeaderTime) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
+func (*LeaderTime) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LeaderTime) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *LeaderTime) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+// ChangeLog numbers a shard's changes of names, and divides the records of recent changes into periods. The shard keeps
+// those of the current and the previous period. The first command that needs it creates it, at catalog version 3.
+type ChangeLog struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Period   uint64                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	// The shard's abort time and sequence at the start of the current period.
+	PeriodAbortTimeMs int64  `protobuf:"varint,3,opt,name=period_abort_time_ms,json=periodAbortTimeMs,proto3" json:"period_abort_time_ms,omitempty"`
+	PeriodSequence    uint64 `protobuf:"varint,4,opt,name=period_sequence,json=periodSequence,proto3" json:"period_sequence,omitempty"`
+	// The sequence at the start of the previous period.
+	OldestSequence uint64 `protobuf:"varint,5,opt,name=oldest_sequence,json=oldestSequence,proto3" json:"oldest_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChangeLog) Reset() {
+	*x = ChangeLog{}
+	mi := &file_wire_names_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeLog) ProtoMessage() {}
+
+func (x *ChangeLog) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
+func (*ChangeLog) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangeLog) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ChangeLog) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *ChangeLog) GetPeriodAbortTimeMs() int64 {
+	if x != nil {
+		return x.PeriodAbortTimeMs
+	}
+	return 0
+}
+
+func (x *ChangeLog) GetPeriodSequence() uint64 {
+	if x != nil {
+		return x.PeriodSequence
+	}
+	return 0
+}
+
+func (x *ChangeLog) GetOldestSequence() uint64 {
+	if x != nil {
+		return x.OldestSequence
+	}
+	return 0
+}
+
+// RecentChange summarizes the recent changes of an object, a part or a multipart upload.
+type RecentChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest NameResult.first_sequence.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The latest modified_ms of a version that was replaced or deleted.
+	ModifiedMs    int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentChange) Reset() {
+	*x = RecentChange{}
+	mi := &file_wire_names_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentChange) ProtoMessage() {}
+
+func (x *RecentChange) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentChange.ProtoReflect.Descriptor instead.
+func (*RecentChange) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecentChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RecentChange) GetModifiedMs() int64 {
+	if x != nil {
+		return x.ModifiedMs
+	}
+	return 0
+}
+
 // NameCondition restricts a put or delete to a state of the current object.
 type NameCondition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,14 +1389,17 @@ type NameCondition struct {
 	// The object has this entity tag; "*" matches any.
 	EntityTag string `protobuf:"bytes,2,opt,name=entity_tag,json=entityTag,proto3" json:"entity_tag,omitempty"`
 	// The object is the version with this reference.
-	Reference     []byte `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference []byte `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The object equals that of the change, apart from its reference, its upload and earlier_modified_ms. It needs
+	// ChangeName.fence_sequence.
+	IsEqual       bool `protobuf:"varint,4,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1411,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1424,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{10}
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -1165,6 +1448,13 @@ func (x *NameCondition) GetReference() []byte {
 	return nil
 }
 
+func (x *NameCondition) GetIsEqual() bool {
+	if x != nil {
+		return x.IsEqual
+	}
+	return false
+}
+
 // AbortReferences makes the shard refuse every later change whose operation ID is older than before_ms, and returns
 // those of references that are that old and have no name.
 type AbortReferences struct {
@@ -1177,7 +1467,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1479,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1492,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -1233,7 +1523,7 @@ type SettleReferences struct {
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1535,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1548,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -1291,8 +1581,17 @@ type NameResult struct {
 	References []*FileReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
 	// True when the change added to NAME_TABLE_RELEASED.
 	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
-	// The latest attempt that was refused with STATUS_BUCKET_INACTIVE.
+	// The latest attempt that was refused with STATUS_BUCKET_INACTIVE or STATUS_OVERTAKEN.
 	RefusedAttempt uint32 `protobuf:"varint,5,opt,name=refused_attempt,json=refusedAttempt,proto3" json:"refused_attempt,omitempty"`
+	// The ChangeLog.sequence of the change's first attempt. This field and the following need the shard's ChangeLog.
+	FirstSequence uint64 `protobuf:"varint,6,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// True when the change replaced or deleted an object.
+	HasReplaced bool `protobuf:"varint,7,opt,name=has_replaced,json=hasReplaced,proto3" json:"has_replaced,omitempty"`
+	// True when another attempt of the request has succeeded. This one changed nothing.
+	IsRepeated bool `protobuf:"varint,8,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// Those of the attempt that took effect.
+	ModifiedMs      int64  `protobuf:"varint,9,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	SourceReference []byte `protobuf:"bytes,10,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1301,7 +1600,7 @@ type NameResult struct {
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1612,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1625,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -1364,6 +1663,41 @@ func (x *NameResult) GetRefusedAttempt() uint32 {
 	return 0
 }
 
+func (x *NameResult) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *NameResult) GetHasReplaced() bool {
+	if x != nil {
+		return x.HasReplaced
+	}
+	return false
+}
+
+func (x *NameResult) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *NameResult) GetModifiedMs() int64 {
+	if x != nil {
+		return x.ModifiedMs
+	}
+	return 0
+}
+
+func (x *NameResult) GetSourceReference() []byte {
+	if x != nil {
+		return x.SourceReference
+	}
+	return nil
+}
+
 func (x *NameResult) GetMayLackNames() bool {
 	if x != nil {
 		return x.MayLackNames
@@ -1381,7 +1715,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1727,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1740,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -1435,7 +1769,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1781,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1794,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -1483,6 +1817,8 @@ type GetNamesResponse struct {
 	Values [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	// A gateway may cache the objects unless it has applied a later cursor. Absent while one of them is being changed.
 	Cursor *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The basis of a change's deadline.
+	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1491,7 +1827,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1839,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1852,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -1529,6 +1865,13 @@ func (x *GetNamesResponse) GetValues() [][]byte {
 func (x *GetNamesResponse) GetCursor() *NameCursor {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *GetNamesResponse) GetLeaderTime() *LeaderTime {
+	if x != nil {
+		return x.LeaderTime
 	}
 	return nil
 }
@@ -1557,7 +1900,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1912,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1925,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -1631,7 +1974,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1986,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1999,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -1692,7 +2035,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +2047,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2060,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NameCursor) GetTermId() uint64 {
@@ -1750,7 +2093,7 @@ type WatchNamesRequest struct {
 
 func (x *WatchNamesRequest) Reset() {
 	*x = WatchNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2105,7 @@ func (x *WatchNamesRequest) String() string {
 func (*WatchNamesRequest) ProtoMessage() {}
 
 func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2118,7 @@ func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchNamesRequest) GetShard() uint32 {
@@ -1821,7 +2164,7 @@ type WatchNamesResponse struct {
 
 func (x *WatchNamesResponse) Reset() {
 	*x = WatchNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2176,7 @@ func (x *WatchNamesResponse) String() string {
 func (*WatchNamesResponse) ProtoMessage() {}
 
 func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2189,7 @@ func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchNamesResponse) GetCursor() *NameCursor {
@@ -1887,7 +2230,7 @@ type RevokedName struct {
 
 func (x *RevokedName) Reset() {
 	*x = RevokedName{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2242,7 @@ func (x *RevokedName) String() string {
 func (*RevokedName) ProtoMessage() {}
 
 func (x *RevokedName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2255,7 @@ func (x *RevokedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
 func (*RevokedName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokedName) GetBucket() string {
@@ -1933,14 +2276,15 @@ var File_wire_names_proto protoreflect.FileDescriptor
 
 const file_wire_names_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/names.proto\x12\rholdfast.wire\"\xaa\x02\n" +
+	"\x10wire/names.proto\x12\rholdfast.wire\"\xcf\x02\n" +
 	"\fBucketRecord\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.holdfast.wire.BucketRecord.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x03 \x01(\x03R\tcreatedMs\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x129\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1d.holdfast.wire.BucketSettingsR\bsettings\"W\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1d.holdfast.wire.BucketSettingsR\bsettings\x12#\n" +
+	"\rkeeps_uploads\x18\x06 \x01(\bR\fkeepsUploads\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
@@ -1987,7 +2331,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xf3\x02\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xb8\x03\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -1995,11 +2339,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"changeName\x12C\n" +
 	"\radd_reference\x18\x03 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\faddReference\x12K\n" +
 	"\x10abort_references\x18\x04 \x01(\v2\x1e.holdfast.wire.AbortReferencesH\x00R\x0fabortReferences\x12N\n" +
-	"\x11settle_references\x18\x05 \x01(\v2\x1f.holdfast.wire.SettleReferencesH\x00R\x10settleReferencesB\t\n" +
-	"\acommand\"X\n" +
+	"\x11settle_references\x18\x05 \x01(\v2\x1f.holdfast.wire.SettleReferencesH\x00R\x10settleReferences\x12C\n" +
+	"\rcancel_change\x18\x06 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\fcancelChangeB\t\n" +
+	"\acommand\"\xb0\x01\n" +
 	"\tSetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
-	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\"\x8d\x04\n" +
+	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
+	"\vrequest_key\x18\x03 \x01(\fR\n" +
+	"requestKey\x125\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xcf\x05\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2013,19 +2361,41 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06upload\x18\b \x01(\v2\x1e.holdfast.wire.MultipartRecordR\x06upload\x12:\n" +
 	"\tcondition\x18\t \x01(\v2\x1c.holdfast.wire.NameConditionR\tcondition\x12\x18\n" +
 	"\aattempt\x18\n" +
-	" \x01(\rR\aattempt\"}\n" +
+	" \x01(\rR\aattempt\x12*\n" +
+	"\x0efence_sequence\x18\v \x01(\x04H\x00R\rfenceSequence\x88\x01\x01\x12\x1f\n" +
+	"\vrequest_key\x18\f \x01(\fR\n" +
+	"requestKey\x12)\n" +
+	"\x10source_reference\x18\r \x01(\fR\x0fsourceReference\x125\n" +
+	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x02\x12\x16\n" +
 	"\x12KIND_CREATE_UPLOAD\x10\x03\x12\x11\n" +
 	"\rKIND_PUT_PART\x10\x04\x12\x15\n" +
-	"\x11KIND_ABORT_UPLOAD\x10\x05\"i\n" +
+	"\x11KIND_ABORT_UPLOAD\x10\x05B\x11\n" +
+	"\x0f_fence_sequence\"D\n" +
+	"\n" +
+	"LeaderTime\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xc2\x01\n" +
+	"\tChangeLog\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06period\x18\x02 \x01(\x04R\x06period\x12/\n" +
+	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
+	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
+	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"K\n" +
+	"\fRecentChange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
+	"modifiedMs\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +
 	"entity_tag\x18\x02 \x01(\tR\tentityTag\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\fR\treference\"l\n" +
+	"\treference\x18\x03 \x01(\fR\treference\x12\x19\n" +
+	"\bis_equal\x18\x04 \x01(\bR\aisEqual\"l\n" +
 	"\x0fAbortReferences\x12\x1b\n" +
 	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12<\n" +
 	"\n" +
@@ -2034,7 +2404,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xef\x03\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xbc\x05\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2043,8 +2413,16 @@ const file_wire_names_proto_rawDesc = "" +
 	"references\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
 	"references\x12!\n" +
 	"\fhas_released\x18\x04 \x01(\bR\vhasReleased\x12'\n" +
-	"\x0frefused_attempt\x18\x05 \x01(\rR\x0erefusedAttempt\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xc1\x01\n" +
+	"\x0frefused_attempt\x18\x05 \x01(\rR\x0erefusedAttempt\x12%\n" +
+	"\x0efirst_sequence\x18\x06 \x01(\x04R\rfirstSequence\x12!\n" +
+	"\fhas_replaced\x18\a \x01(\bR\vhasReplaced\x12\x1f\n" +
+	"\vis_repeated\x18\b \x01(\bR\n" +
+	"isRepeated\x12\x1f\n" +
+	"\vmodified_ms\x18\t \x01(\x03R\n" +
+	"modifiedMs\x12)\n" +
+	"\x10source_reference\x18\n" +
+	" \x01(\fR\x0fsourceReference\x12$\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xd7\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2053,16 +2431,19 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10STATUS_NO_UPLOAD\x10\x04\x12\x12\n" +
 	"\x0eSTATUS_NO_FILE\x10\x05\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x06\x12\x12\n" +
-	"\x0eSTATUS_EXPIRED\x10\a\"^\n" +
+	"\x0eSTATUS_EXPIRED\x10\a\x12\x14\n" +
+	"\x10STATUS_OVERTAKEN\x10\b\"^\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x83\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xbf\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12$\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
+	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
+	"leaderTime\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8a\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -2091,10 +2472,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\blease_ms\x18\x04 \x01(\x03R\aleaseMs\"7\n" +
 	"\vRevokedName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key*\xba\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key*\xd5\x01\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12NAME_TABLE_BUCKETS\x10B\x12\x16\n" +
+	"\x12NAME_TABLE_BUCKETS\x10B\x12\x19\n" +
+	"\x15NAME_TABLE_CHANGE_LOG\x10L\x12\x16\n" +
 	"\x12NAME_TABLE_OBJECTS\x10O\x12\x14\n" +
 	"\x10NAME_TABLE_PARTS\x10P\x12\x17\n" +
 	"\x13NAME_TABLE_RELEASED\x10R\x12\x16\n" +
@@ -2114,7 +2496,7 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),             // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
@@ -2130,19 +2512,22 @@ var file_wire_names_proto_goTypes = []any{
 	(*NameCommand)(nil),        // 11: holdfast.wire.NameCommand
 	(*SetBucket)(nil),          // 12: holdfast.wire.SetBucket
 	(*ChangeName)(nil),         // 13: holdfast.wire.ChangeName
-	(*NameCondition)(nil),      // 14: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),    // 15: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),   // 16: holdfast.wire.SettleReferences
-	(*NameResult)(nil),         // 17: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),   // 18: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),    // 19: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),   // 20: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),   // 21: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),  // 22: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),         // 23: holdfast.wire.NameCursor
-	(*WatchNamesRequest)(nil),  // 24: holdfast.wire.WatchNamesRequest
-	(*WatchNamesResponse)(nil), // 25: holdfast.wire.WatchNamesResponse
-	(*RevokedName)(nil),        // 26: holdfast.wire.RevokedName
+	(*LeaderTime)(nil),         // 14: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),          // 15: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),       // 16: holdfast.wire.RecentChange
+	(*NameCondition)(nil),      // 17: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),    // 18: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),   // 19: holdfast.wire.SettleReferences
+	(*NameResult)(nil),         // 20: holdfast.wire.NameResult
+	(*ApplyNameRequest)(nil),   // 21: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),    // 22: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),   // 23: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),   // 24: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),  // 25: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),         // 26: holdfast.wire.NameCursor
+	(*WatchNamesRequest)(nil),  // 27: holdfast.wire.WatchNamesRequest
+	(*WatchNamesResponse)(nil), // 28: holdfast.wire.WatchNamesResponse
+	(*RevokedName)(nil),        // 29: holdfast.wire.RevokedName
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -2154,30 +2539,34 @@ var file_wire_names_proto_depIdxs = []int32{
 	12, // 6: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
 	13, // 7: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
 	10, // 8: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	15, // 9: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	16, // 10: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
-	4,  // 11: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	2,  // 12: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	6,  // 13: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	9,  // 14: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	14, // 15: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	10, // 16: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	10, // 17: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	10, // 18: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	10, // 19: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 20: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 21: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	10, // 22: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	11, // 23: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	23, // 24: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	23, // 25: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	23, // 26: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	26, // 27: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 9: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	19, // 10: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	10, // 11: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
+	4,  // 12: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	14, // 13: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 14: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	6,  // 15: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	9,  // 16: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	17, // 17: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	14, // 18: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	10, // 19: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	10, // 20: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	10, // 21: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	10, // 22: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 23: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 24: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	10, // 25: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	11, // 26: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	26, // 27: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	14, // 28: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	26, // 29: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	26, // 30: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	29, // 31: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2191,14 +2580,16 @@ func file_wire_names_proto_init() {
 		(*NameCommand_AddReference)(nil),
 		(*NameCommand_AbortReferences)(nil),
 		(*NameCommand_SettleReferences)(nil),
+		(*NameCommand_CancelChange)(nil),
 	}
+	file_wire_names_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
