@@ -26,7 +26,7 @@ const (
 // Tombstone states that a file's generations in a volume, up to and including generation, are deleted.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A restore starts another epoch, in which the generation may be live.
+	// Earlier releases apply a tombstone only in this epoch. wire.DeleteBoundFlag may be added.
 	Epoch         uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	FileId        []byte `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	VolumeId      uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -149,8 +149,10 @@ func (x *ConfirmDeleteRequest) GetTombstones() []*Tombstone {
 
 // ListTombstonesRequest reads a page of a gateway's tombstones, oldest first. The first page has start_index 0.
 type ListTombstonesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// That of the response which had start_index. If the log has another, the page is its first. Zero matches any log.
+	LogId         uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,11 +194,20 @@ func (x *ListTombstonesRequest) GetStartIndex() uint64 {
 	return 0
 }
 
+func (x *ListTombstonesRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type ListTombstonesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	Tombstones    []*Tombstone `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	NextIndex     uint64       `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Tombstones []*Tombstone `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	NextIndex  uint64       `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// Random for each start of the gateway.
+	LogId         uint64 `protobuf:"fixed64,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +256,120 @@ func (x *ListTombstonesResponse) GetNextIndex() uint64 {
 	return 0
 }
 
+func (x *ListTombstonesResponse) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+// ListDeadCopiesRequest reads a page of the tombstones of every dead generation that a peer may still have.
+type ListDeadCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The previous page's next_cursor, or empty.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeadCopiesRequest) Reset() {
+	*x = ListDeadCopiesRequest{}
+	mi := &file_wire_confirm_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeadCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeadCopiesRequest) ProtoMessage() {}
+
+func (x *ListDeadCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_confirm_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeadCopiesRequest.ProtoReflect.Descriptor instead.
+func (*ListDeadCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_confirm_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListDeadCopiesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListDeadCopiesRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ListDeadCopiesResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tombstones []*Tombstone           `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// Empty after the last page.
+	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeadCopiesResponse) Reset() {
+	*x = ListDeadCopiesResponse{}
+	mi := &file_wire_confirm_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeadCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeadCopiesResponse) ProtoMessage() {}
+
+func (x *ListDeadCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_confirm_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeadCopiesResponse.ProtoReflect.Descriptor instead.
+func (*ListDeadCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_confirm_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListDeadCopiesResponse) GetTombstones() []*Tombstone {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *ListDeadCopiesResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 var File_wire_confirm_proto protoreflect.FileDescriptor
 
 const file_wire_confirm_proto_rawDesc = "" +
@@ -261,16 +386,27 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x128\n" +
 	"\n" +
 	"tombstones\x18\x02 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
-	"tombstones\"8\n" +
+	"tombstones\"O\n" +
 	"\x15ListTombstonesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
-	"startIndex\"q\n" +
+	"startIndex\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\x88\x01\n" +
 	"\x16ListTombstonesResponse\x128\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
 	"tombstones\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndexB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x06R\x05logId\"E\n" +
+	"\x15ListDeadCopiesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"s\n" +
+	"\x16ListDeadCopiesResponse\x128\n" +
+	"\n" +
+	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
+	"tombstones\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursorB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_confirm_proto_rawDescOnce sync.Once
@@ -284,21 +420,24 @@ func file_wire_confirm_proto_rawDescGZIP() []byte {
 	return file_wire_confirm_proto_rawDescData
 }
 
-var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_confirm_proto_goTypes = []any{
 	(*Tombstone)(nil),              // 0: holdfast.wire.Tombstone
 	(*ConfirmDeleteRequest)(nil),   // 1: holdfast.wire.ConfirmDeleteRequest
 	(*ListTombstonesRequest)(nil),  // 2: holdfast.wire.ListTombstonesRequest
 	(*ListTombstonesResponse)(nil), // 3: holdfast.wire.ListTombstonesResponse
+	(*ListDeadCopiesRequest)(nil),  // 4: holdfast.wire.ListDeadCopiesRequest
+	(*ListDeadCopiesResponse)(nil), // 5: holdfast.wire.ListDeadCopiesResponse
 }
 var file_wire_confirm_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstones:type_name -> holdfast.wire.Tombstone
 	0, // 1: holdfast.wire.ListTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_confirm_proto_init() }
@@ -312,7 +451,7 @@ func file_wire_confirm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_confirm_proto_rawDesc), len(file_wire_confirm_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -525,9 +525,11 @@ type FileEntry struct {
 	// Sequence number in the volume, from 1. Uploading deleted content again creates a higher generation.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Length of the encrypted file.
-	SealedSize    int64 `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SealedSize int64 `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
+	// In the manifest entry of a deleted generation: the wire.Mark.Acknowledgement that the delete followed, or zero.
+	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileEntry) Reset() {
@@ -577,6 +579,13 @@ func (x *FileEntry) GetGeneration() uint64 {
 func (x *FileEntry) GetSealedSize() int64 {
 	if x != nil {
 		return x.SealedSize
+	}
+	return 0
+}
+
+func (x *FileEntry) GetAcknowledgement() uint64 {
+	if x != nil {
+		return x.Acknowledgement
 	}
 	return 0
 }
@@ -1615,14 +1624,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\"n\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\"e\n" +
+	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\"\x8f\x01\n" +
 	"\tFileEntry\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
-	"sealedSize\"\x94\x01\n" +
+	"sealedSize\x12(\n" +
+	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"\x94\x01\n" +
 	"\vReadRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x16\n" +

@@ -149,10 +149,13 @@ func (x *StateChunk) GetRecords() []byte {
 
 // BeginExportRequest fixes a view of a group's current state on its leader.
 type BeginExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// True withholds the shard's answers about names until ReleaseExport, so that no view has the effect of a change that
+	// another view lacks.
+	WithholdsAnswers bool `protobuf:"varint,2,opt,name=withholds_answers,json=withholdsAnswers,proto3" json:"withholds_answers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BeginExportRequest) Reset() {
@@ -192,13 +195,22 @@ func (x *BeginExportRequest) GetGroupId() uint32 {
 	return 0
 }
 
+func (x *BeginExportRequest) GetWithholdsAnswers() bool {
+	if x != nil {
+		return x.WithholdsAnswers
+	}
+	return false
+}
+
 type BeginExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinator that has the view.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	ExportId      uint64 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	ExportId uint64 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	// False if the coordinator is of a release without ReleaseExport.
+	WithholdsAnswers bool `protobuf:"varint,3,opt,name=withholds_answers,json=withholdsAnswers,proto3" json:"withholds_answers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BeginExportResponse) Reset() {
@@ -243,6 +255,13 @@ func (x *BeginExportResponse) GetExportId() uint64 {
 		return x.ExportId
 	}
 	return 0
+}
+
+func (x *BeginExportResponse) GetWithholdsAnswers() bool {
+	if x != nil {
+		return x.WithholdsAnswers
+	}
+	return false
 }
 
 // ReadExportRequest returns the next chunk. A repeated request skips one, which the caller detects by its sequence.
@@ -581,8 +600,10 @@ type RecoverVolumeRequest struct {
 	Merges map[uint64]*Merge `protobuf:"bytes,6,rep,name=merges,proto3" json:"merges,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Verified files that too few peers list. They stay unrecorded, but are not called absent. It needs catalog version 2.
 	UnconfirmedFiles []*FileEntry `protobuf:"bytes,7,rep,name=unconfirmed_files,json=unconfirmedFiles,proto3" json:"unconfirmed_files,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By generation, what the peers' marks show. It needs catalog version 3.
+	Marks         map[uint64]*MarkSummary `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -664,6 +685,68 @@ func (x *RecoverVolumeRequest) GetUnconfirmedFiles() []*FileEntry {
 	return nil
 }
 
+func (x *RecoverVolumeRequest) GetMarks() map[uint64]*MarkSummary {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// MarkSummary has values of wire.Mark.Acknowledgement.
+type MarkSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest that any peer lists.
+	Acknowledged uint64 `protobuf:"varint,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// The latest that a delete followed, according to wire.MinWitnesses peers.
+	Deleted       uint64 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkSummary) Reset() {
+	*x = MarkSummary{}
+	mi := &file_wire_recovery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkSummary) ProtoMessage() {}
+
+func (x *MarkSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkSummary.ProtoReflect.Descriptor instead.
+func (*MarkSummary) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MarkSummary) GetAcknowledged() uint64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return 0
+}
+
+func (x *MarkSummary) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
 // Merge leaves one of two generations of the same content. The copies of the other are removed.
 type Merge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -677,7 +760,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +772,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +785,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Merge) GetRecordedVolumeId() uint64 {
@@ -737,7 +820,7 @@ type PeerCopies struct {
 
 func (x *PeerCopies) Reset() {
 	*x = PeerCopies{}
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +832,7 @@ func (x *PeerCopies) String() string {
 func (*PeerCopies) ProtoMessage() {}
 
 func (x *PeerCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +845,7 @@ func (x *PeerCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCopies.ProtoReflect.Descriptor instead.
 func (*PeerCopies) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerCopies) GetPeerId() uint64 {
@@ -789,13 +872,15 @@ type RecoverVolumeResponse struct {
 	// The generations of recovered_count and duplicate_count.
 	RecoveredGenerations []uint64 `protobuf:"varint,5,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
 	DuplicateGenerations []uint64 `protobuf:"varint,6,rep,packed,name=duplicate_generations,json=duplicateGenerations,proto3" json:"duplicate_generations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The files of removed_files that stay, because they may have been acknowledged after their delete.
+	KeptFiles     []*FileEntry `protobuf:"bytes,7,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeResponse) Reset() {
 	*x = RecoverVolumeResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +892,7 @@ func (x *RecoverVolumeResponse) String() string {
 func (*RecoverVolumeResponse) ProtoMessage() {}
 
 func (x *RecoverVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +905,7 @@ func (x *RecoverVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVolumeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverVolumeResponse) GetRecoveredCount() int64 {
@@ -865,6 +950,13 @@ func (x *RecoverVolumeResponse) GetDuplicateGenerations() []uint64 {
 	return nil
 }
 
+func (x *RecoverVolumeResponse) GetKeptFiles() []*FileEntry {
+	if x != nil {
+		return x.KeptFiles
+	}
+	return nil
+}
+
 // CheckShardRequest classifies the files of a page of volumes.
 type CheckShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -884,7 +976,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +988,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1001,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -975,7 +1067,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1079,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1092,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -1047,7 +1139,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1151,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1164,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -1130,7 +1222,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1234,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1247,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckFilesRequest) GetShard() uint32 {
@@ -1189,7 +1281,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1293,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1306,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckFilesResponse) GetFindings() []*Finding {
@@ -1235,7 +1327,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1339,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1352,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1286,7 +1378,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1390,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1403,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1332,7 +1424,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1436,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1449,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1386,7 +1478,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1490,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1503,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorStatus) GetHasRoster() bool {
@@ -1443,7 +1535,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1547,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1560,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1516,7 +1608,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1620,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1633,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1560,7 +1652,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1664,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1677,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1609,12 +1701,14 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\fR\arecords\"/\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\"\\\n" +
 	"\x12BeginExportRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"L\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12+\n" +
+	"\x11withholds_answers\x18\x02 \x01(\bR\x10withholdsAnswers\"y\n" +
 	"\x13BeginExportResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
-	"\texport_id\x18\x02 \x01(\x06R\bexportId\"K\n" +
+	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12+\n" +
+	"\x11withholds_answers\x18\x03 \x01(\bR\x10withholdsAnswers\"K\n" +
 	"\x11ReadExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
@@ -1634,7 +1728,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xcc\x03\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xe8\x04\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1642,10 +1736,18 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\rremoved_files\x18\x04 \x03(\v2\x18.holdfast.wire.FileEntryR\fremovedFiles\x121\n" +
 	"\x06copies\x18\x05 \x03(\v2\x19.holdfast.wire.PeerCopiesR\x06copies\x12G\n" +
 	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x12E\n" +
-	"\x11unconfirmed_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\x10unconfirmedFiles\x1aO\n" +
+	"\x11unconfirmed_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\x10unconfirmedFiles\x12D\n" +
+	"\x05marks\x18\b \x03(\v2..holdfast.wire.RecoverVolumeRequest.MarksEntryR\x05marks\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
+	"\n" +
+	"MarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.holdfast.wire.MarkSummaryR\x05value:\x028\x01\"K\n" +
+	"\vMarkSummary\x12\"\n" +
+	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\x04R\adeleted\"\x8d\x01\n" +
 	"\x05Merge\x12,\n" +
 	"\x12recorded_volume_id\x18\x01 \x01(\x06R\x10recordedVolumeId\x12/\n" +
 	"\x13recorded_generation\x18\x02 \x01(\x04R\x12recordedGeneration\x12%\n" +
@@ -1653,14 +1755,16 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"PeerCopies\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12 \n" +
-	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\x9b\x02\n" +
+	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\xd4\x02\n" +
 	"\x15RecoverVolumeResponse\x12'\n" +
 	"\x0frecovered_count\x18\x01 \x01(\x03R\x0erecoveredCount\x12#\n" +
 	"\rdeleted_count\x18\x02 \x01(\x03R\fdeletedCount\x12'\n" +
 	"\x0fduplicate_count\x18\x03 \x01(\x03R\x0eduplicateCount\x12!\n" +
 	"\fmerged_count\x18\x04 \x01(\x03R\vmergedCount\x123\n" +
 	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
-	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\"\x88\x02\n" +
+	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\x127\n" +
+	"\n" +
+	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\"\x88\x02\n" +
 	"\x11CheckShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x06R\rfirstVolumeId\x12&\n" +
@@ -1730,7 +1834,7 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),            // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),              // 1: holdfast.wire.StateChunk
@@ -1743,55 +1847,60 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*VolumeRequest)(nil),           // 8: holdfast.wire.VolumeRequest
 	(*RecoveryState)(nil),           // 9: holdfast.wire.RecoveryState
 	(*RecoverVolumeRequest)(nil),    // 10: holdfast.wire.RecoverVolumeRequest
-	(*Merge)(nil),                   // 11: holdfast.wire.Merge
-	(*PeerCopies)(nil),              // 12: holdfast.wire.PeerCopies
-	(*RecoverVolumeResponse)(nil),   // 13: holdfast.wire.RecoverVolumeResponse
-	(*CheckShardRequest)(nil),       // 14: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),      // 15: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                 // 16: holdfast.wire.Finding
-	(*CheckFilesRequest)(nil),       // 17: holdfast.wire.CheckFilesRequest
-	(*CheckFilesResponse)(nil),      // 18: holdfast.wire.CheckFilesResponse
-	(*CheckReferencesRequest)(nil),  // 19: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil), // 20: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),        // 21: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),       // 22: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),           // 23: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),        // 24: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),       // 25: holdfast.wire.FindPeersResponse
-	nil,                             // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                             // 27: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),               // 28: holdfast.wire.Directory
-	(*FileEntry)(nil),               // 29: holdfast.wire.FileEntry
-	(*Copy)(nil),                    // 30: holdfast.wire.Copy
-	(*FileReference)(nil),           // 31: holdfast.wire.FileReference
-	(*GroupMembers)(nil),            // 32: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),              // 33: holdfast.wire.PeerRecord
+	(*MarkSummary)(nil),             // 11: holdfast.wire.MarkSummary
+	(*Merge)(nil),                   // 12: holdfast.wire.Merge
+	(*PeerCopies)(nil),              // 13: holdfast.wire.PeerCopies
+	(*RecoverVolumeResponse)(nil),   // 14: holdfast.wire.RecoverVolumeResponse
+	(*CheckShardRequest)(nil),       // 15: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),      // 16: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                 // 17: holdfast.wire.Finding
+	(*CheckFilesRequest)(nil),       // 18: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),      // 19: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),  // 20: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil), // 21: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),        // 22: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),       // 23: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),           // 24: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),        // 25: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),       // 26: holdfast.wire.FindPeersResponse
+	nil,                             // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                             // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry
+	nil,                             // 29: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),               // 30: holdfast.wire.Directory
+	(*FileEntry)(nil),               // 31: holdfast.wire.FileEntry
+	(*Copy)(nil),                    // 32: holdfast.wire.Copy
+	(*FileReference)(nil),           // 33: holdfast.wire.FileReference
+	(*GroupMembers)(nil),            // 34: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),              // 35: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	28, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	30, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	28, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	29, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	29, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
-	12, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	26, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	29, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	27, // 8: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	16, // 9: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	29, // 10: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	30, // 11: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	16, // 12: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	31, // 13: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	21, // 14: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	23, // 15: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	32, // 16: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	33, // 17: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	11, // 18: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	31, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	31, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	13, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
+	27, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	31, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	28, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
+	31, // 9: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	29, // 10: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	17, // 11: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	31, // 12: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	32, // 13: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	17, // 14: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	33, // 15: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	22, // 16: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	24, // 17: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	34, // 18: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	35, // 19: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 20: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 21: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -1809,7 +1918,7 @@ func file_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,7 +154,11 @@ type LookupResponse struct {
 	StableHolders    uint64 `protobuf:"varint,7,opt,name=stable_holders,json=stableHolders,proto3" json:"stable_holders,omitempty"`
 	ReferenceVersion uint64 `protobuf:"varint,8,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// For a file that is not found: its deleted generation, while the catalog has a record of it.
-	Deleted       *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The catalog went back in time and is not recovered yet, so other peers may have the file, even as a later generation.
+	MayLackHolders bool `protobuf:"varint,60,opt,name=may_lack_holders,json=mayLackHolders,proto3" json:"may_lack_holders,omitempty"`
+	// For a file that is not found: the generation of an upload that is neither committed nor aborted.
+	Pending       *FileVersion `protobuf:"bytes,61,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +252,20 @@ func (x *LookupResponse) GetReferenceVersion() uint64 {
 func (x *LookupResponse) GetDeleted() *FileVersion {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetMayLackHolders() bool {
+	if x != nil {
+		return x.MayLackHolders
+	}
+	return false
+}
+
+func (x *LookupResponse) GetPending() *FileVersion {
+	if x != nil {
+		return x.Pending
 	}
 	return nil
 }
@@ -1023,7 +1041,9 @@ type DeleteFileRequest struct {
 	Reference []byte                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Required by a delete by hash, from a linearizable lookup. A duplicate of the request can arrive long after the
 	// delete was answered, and must not remove a later upload. It fails with CodeAborted if only reference_version differs.
-	Expected      *FileVersion `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	Expected *FileVersion `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	// In a delete by hash, LookupResponse.pending. The leader aborts that generation unless it is committed soon.
+	Pending       *FileVersion `protobuf:"bytes,60,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,9 +1106,21 @@ func (x *DeleteFileRequest) GetExpected() *FileVersion {
 	return nil
 }
 
+func (x *DeleteFileRequest) GetPending() *FileVersion {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 type DeleteFileResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// Set after a delete by hash in a shard that has had a rollback. The file's generations up to this one are deleted
+	// in every volume for which wire.IsVolumeBeforeBound is true, including those that the catalog has no record of.
+	DeleteBound *FileVersion `protobuf:"bytes,60,opt,name=delete_bound,json=deleteBound,proto3" json:"delete_bound,omitempty"`
+	// True if the request's pending generation will never be committed.
+	IsPendingDead bool `protobuf:"varint,61,opt,name=is_pending_dead,json=isPendingDead,proto3" json:"is_pending_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1158,20 @@ func (*DeleteFileResponse) Descriptor() ([]byte, []int) {
 func (x *DeleteFileResponse) GetFound() bool {
 	if x != nil {
 		return x.Found
+	}
+	return false
+}
+
+func (x *DeleteFileResponse) GetDeleteBound() *FileVersion {
+	if x != nil {
+		return x.DeleteBound
+	}
+	return nil
+}
+
+func (x *DeleteFileResponse) GetIsPendingDead() bool {
+	if x != nil {
+		return x.IsPendingDead
 	}
 	return false
 }
@@ -1231,8 +1277,10 @@ type WatchDeletesResponse struct {
 	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// An encoded HistoryPosition.
 	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It changes with each term, and whenever holdfast recover changes the shard. Tombstones may then be missing or wrong.
+	TombstoneVersion uint64 `protobuf:"fixed64,60,opt,name=tombstone_version,json=tombstoneVersion,proto3" json:"tombstone_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchDeletesResponse) Reset() {
@@ -1305,6 +1353,13 @@ func (x *WatchDeletesResponse) GetHistoryPosition() []byte {
 		return x.HistoryPosition
 	}
 	return nil
+}
+
+func (x *WatchDeletesResponse) GetTombstoneVersion() uint64 {
+	if x != nil {
+		return x.TombstoneVersion
+	}
+	return 0
 }
 
 type ListCopiesResponse struct {
@@ -1655,7 +1710,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xdf\x02\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xbf\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1665,7 +1720,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
 	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
-	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\"P\n" +
+	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x12(\n" +
+	"\x10may_lack_holders\x18< \x01(\bR\x0emayLackHolders\x124\n" +
+	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x19\n" +
@@ -1741,14 +1798,17 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"\x98\x01\n" +
+	"\fKIND_CORRUPT\x10\x03\"\xce\x01\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\fR\treference\x126\n" +
-	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"*\n" +
+	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x124\n" +
+	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"\x91\x01\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"\xcc\x01\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12=\n" +
+	"\fdelete_bound\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\vdeleteBound\x12&\n" +
+	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"\xcc\x01\n" +
 	"\x13WatchDeletesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1756,14 +1816,15 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x04 \x01(\x04R\vdeleteCount\x12\x1c\n" +
 	"\timmediate\x18\x05 \x01(\bR\timmediate\x12)\n" +
-	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"\xe2\x01\n" +
+	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"\x8f\x02\n" +
 	"\x14WatchDeletesResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x120\n" +
 	"\x05files\x18\x03 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\x12\x19\n" +
 	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12)\n" +
-	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"W\n" +
+	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\x12+\n" +
+	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersion\"W\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
 	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\"s\n" +
@@ -1840,17 +1901,20 @@ var file_wire_shard_proto_goTypes = []any{
 var file_wire_shard_proto_depIdxs = []int32{
 	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
 	5,  // 1: holdfast.wire.LookupResponse.deleted:type_name -> holdfast.wire.FileVersion
-	8,  // 2: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
-	13, // 3: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
-	0,  // 4: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
-	5,  // 5: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	23, // 6: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	19, // 7: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 2: holdfast.wire.LookupResponse.pending:type_name -> holdfast.wire.FileVersion
+	8,  // 3: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
+	13, // 4: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
+	0,  // 5: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
+	5,  // 6: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
+	5,  // 7: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
+	5,  // 8: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
+	23, // 9: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	19, // 10: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }

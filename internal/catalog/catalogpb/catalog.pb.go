@@ -74,7 +74,7 @@ func (x FileRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileRecord_State.Descriptor instead.
 func (FileRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{1, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type ChangeHolder_Change int32
@@ -154,7 +154,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ShardMeta struct {
@@ -174,9 +174,11 @@ type ShardMeta struct {
 	// Unix time of the last restore.
 	RestoreTimeMs int64 `protobuf:"varint,42,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
 	// Absent until the first term or restore of catalog version 2.
-	History       *wire.ShardHistory `protobuf:"bytes,43,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History *wire.ShardHistory `protobuf:"bytes,43,opt,name=history,proto3" json:"history,omitempty"`
+	// The catalog version whose rules the shard applies to every command, or zero before version 3.
+	CatalogVersion uint32 `protobuf:"varint,60,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardMeta) Reset() {
@@ -300,6 +302,83 @@ func (x *ShardMeta) GetHistory() *wire.ShardHistory {
 	return nil
 }
 
+func (x *ShardMeta) GetCatalogVersion() uint32 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+// HashDeleteRecord has the fields of ShardMeta at a file's last delete by hash, which order it among lost uploads.
+// It is empty before catalog version 3.
+type HashDeleteRecord struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RollbackTimeMs    int64                  `protobuf:"varint,1,opt,name=rollback_time_ms,json=rollbackTimeMs,proto3" json:"rollback_time_ms,omitempty"`
+	TermId            uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	NextVolumeCounter uint64                 `protobuf:"varint,3,opt,name=next_volume_counter,json=nextVolumeCounter,proto3" json:"next_volume_counter,omitempty"`
+	GenerationBase    uint64                 `protobuf:"varint,4,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *HashDeleteRecord) Reset() {
+	*x = HashDeleteRecord{}
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashDeleteRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashDeleteRecord) ProtoMessage() {}
+
+func (x *HashDeleteRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashDeleteRecord.ProtoReflect.Descriptor instead.
+func (*HashDeleteRecord) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HashDeleteRecord) GetRollbackTimeMs() int64 {
+	if x != nil {
+		return x.RollbackTimeMs
+	}
+	return 0
+}
+
+func (x *HashDeleteRecord) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *HashDeleteRecord) GetNextVolumeCounter() uint64 {
+	if x != nil {
+		return x.NextVolumeCounter
+	}
+	return 0
+}
+
+func (x *HashDeleteRecord) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
+	}
+	return 0
+}
+
 type FileRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	State              FileRecord_State       `protobuf:"varint,1,opt,name=state,proto3,enum=holdfast.catalog.FileRecord_State" json:"state,omitempty"`
@@ -314,13 +393,15 @@ type FileRecord struct {
 	DeletedEpoch uint32 `protobuf:"varint,40,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	// Acknowledged or merged after a rollback, so that no tombstone on a peer deletes it.
 	IsReacknowledged bool `protobuf:"varint,43,opt,name=is_reacknowledged,json=isReacknowledged,proto3" json:"is_reacknowledged,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// ShardMeta.generation_base at the last acknowledgement that may have followed a delete in a lost history, or zero.
+	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
 	*x = FileRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +413,7 @@ func (x *FileRecord) String() string {
 func (*FileRecord) ProtoMessage() {}
 
 func (x *FileRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +426,7 @@ func (x *FileRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRecord.ProtoReflect.Descriptor instead.
 func (*FileRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileRecord) GetState() FileRecord_State {
@@ -411,6 +492,13 @@ func (x *FileRecord) GetIsReacknowledged() bool {
 	return false
 }
 
+func (x *FileRecord) GetAcknowledgement() uint64 {
+	if x != nil {
+		return x.Acknowledgement
+	}
+	return 0
+}
+
 type VolumeRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -430,7 +518,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +530,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +543,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VolumeRecord) GetVersion() uint64 {
@@ -553,7 +641,7 @@ type HolderRecord struct {
 
 func (x *HolderRecord) Reset() {
 	*x = HolderRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +653,7 @@ func (x *HolderRecord) String() string {
 func (*HolderRecord) ProtoMessage() {}
 
 func (x *HolderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +666,7 @@ func (x *HolderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderRecord.ProtoReflect.Descriptor instead.
 func (*HolderRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HolderRecord) GetPeerId() uint64 {
@@ -669,6 +757,8 @@ type ShardCommand struct {
 	//	*ShardCommand_EvictCopies
 	//	*ShardCommand_PurgeRecords
 	//	*ShardCommand_RaiseCopyLimit
+	//	*ShardCommand_RaiseCatalogVersion
+	//	*ShardCommand_AcknowledgeFile
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -676,7 +766,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +778,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +791,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardCommand) GetCommand() isShardCommand_Command {
@@ -837,6 +927,24 @@ func (x *ShardCommand) GetRaiseCopyLimit() uint32 {
 	return 0
 }
 
+func (x *ShardCommand) GetRaiseCatalogVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_RaiseCatalogVersion); ok {
+			return x.RaiseCatalogVersion
+		}
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetAcknowledgeFile() *wire.GenerationRequest {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_AcknowledgeFile); ok {
+			return x.AcknowledgeFile
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -899,6 +1007,15 @@ type ShardCommand_RaiseCopyLimit struct {
 	RaiseCopyLimit uint32 `protobuf:"varint,20,opt,name=raise_copy_limit,json=raiseCopyLimit,proto3,oneof"`
 }
 
+type ShardCommand_RaiseCatalogVersion struct {
+	// These two need catalog version 3. A lower ShardMeta.catalog_version has no effect.
+	RaiseCatalogVersion uint32 `protobuf:"varint,60,opt,name=raise_catalog_version,json=raiseCatalogVersion,proto3,oneof"`
+}
+
+type ShardCommand_AcknowledgeFile struct {
+	AcknowledgeFile *wire.GenerationRequest `protobuf:"bytes,61,opt,name=acknowledge_file,json=acknowledgeFile,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -927,6 +1044,10 @@ func (*ShardCommand_PurgeRecords) isShardCommand_Command() {}
 
 func (*ShardCommand_RaiseCopyLimit) isShardCommand_Command() {}
 
+func (*ShardCommand_RaiseCatalogVersion) isShardCommand_Command() {}
+
+func (*ShardCommand_AcknowledgeFile) isShardCommand_Command() {}
+
 // CommandBatch applies commands in order. Each is accepted or rejected by itself.
 type CommandBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -937,7 +1058,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1070,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1083,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommandBatch) GetCommands() []*ShardCommand {
@@ -990,7 +1111,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1123,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1136,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -1077,7 +1198,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1210,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1223,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -1164,7 +1285,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1297,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1310,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1218,7 +1339,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1351,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1364,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1282,7 +1403,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1415,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1428,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1351,7 +1472,7 @@ type ChangeHolder struct {
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1484,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1497,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -1427,7 +1548,7 @@ type EvictCopies struct {
 
 func (x *EvictCopies) Reset() {
 	*x = EvictCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1560,7 @@ func (x *EvictCopies) String() string {
 func (*EvictCopies) ProtoMessage() {}
 
 func (x *EvictCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1573,7 @@ func (x *EvictCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
 func (*EvictCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EvictCopies) GetVolumeId() uint64 {
@@ -1514,7 +1635,7 @@ type PurgeRecords struct {
 
 func (x *PurgeRecords) Reset() {
 	*x = PurgeRecords{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1647,7 @@ func (x *PurgeRecords) String() string {
 func (*PurgeRecords) ProtoMessage() {}
 
 func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1660,7 @@ func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
 func (*PurgeRecords) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PurgeRecords) GetVolumeId() uint64 {
@@ -1560,7 +1681,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1693,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1706,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1636,7 +1757,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1769,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1782,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -1755,7 +1876,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1888,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1901,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -1833,7 +1954,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1966,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1979,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -1943,7 +2064,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2076,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2089,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -1989,7 +2110,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xf2\x03\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\x9b\x04\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2004,7 +2125,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0fgeneration_base\x18( \x01(\x04R\x0egenerationBase\x12%\n" +
 	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
 	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\x125\n" +
-	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\"\xde\x03\n" +
+	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\x12'\n" +
+	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\"\xae\x01\n" +
+	"\x10HashDeleteRecord\x12(\n" +
+	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
+	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12.\n" +
+	"\x13next_volume_counter\x18\x03 \x01(\x04R\x11nextVolumeCounter\x12'\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\x88\x04\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -2018,7 +2145,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x14name_reference_count\x18\x06 \x01(\x04R\x12nameReferenceCount\x12+\n" +
 	"\x11reference_version\x18\a \x01(\x04R\x10referenceVersion\x12#\n" +
 	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\x12+\n" +
-	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\"Y\n" +
+	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\x12(\n" +
+	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -2051,7 +2179,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"unreserved\x18\t \x01(\fR\n" +
 	"unreserved\x12\x16\n" +
 	"\x06fenced\x18\n" +
-	" \x01(\bR\x06fenced\"\xae\a\n" +
+	" \x01(\bR\x06fenced\"\xb3\b\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2068,7 +2196,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fevict_copies\x18\t \x01(\v2\x1d.holdfast.catalog.EvictCopiesH\x00R\vevictCopies\x12E\n" +
 	"\rpurge_records\x18\n" +
 	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecords\x12*\n" +
-	"\x10raise_copy_limit\x18\x14 \x01(\rH\x00R\x0eraiseCopyLimitB\t\n" +
+	"\x10raise_copy_limit\x18\x14 \x01(\rH\x00R\x0eraiseCopyLimit\x124\n" +
+	"\x15raise_catalog_version\x18< \x01(\rH\x00R\x13raiseCatalogVersion\x12M\n" +
+	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFileB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xcc\x01\n" +
@@ -2182,68 +2312,71 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
 	(*ShardMeta)(nil),                   // 2: holdfast.catalog.ShardMeta
-	(*FileRecord)(nil),                  // 3: holdfast.catalog.FileRecord
-	(*VolumeRecord)(nil),                // 4: holdfast.catalog.VolumeRecord
-	(*HolderRecord)(nil),                // 5: holdfast.catalog.HolderRecord
-	(*ShardCommand)(nil),                // 6: holdfast.catalog.ShardCommand
-	(*CommandBatch)(nil),                // 7: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                 // 8: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                // 9: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                 // 10: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),             // 11: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                   // 12: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                // 13: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                 // 14: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                // 15: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                // 16: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 17: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 18: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 19: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 20: holdfast.catalog.RecordHistory
-	(*wire.ShardHistory)(nil),           // 21: holdfast.wire.ShardHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 22: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 23: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 24: holdfast.wire.NameCommand
-	(*wire.FileVersion)(nil),            // 25: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 26: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 27: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 28: holdfast.wire.Observation
+	(*HashDeleteRecord)(nil),            // 3: holdfast.catalog.HashDeleteRecord
+	(*FileRecord)(nil),                  // 4: holdfast.catalog.FileRecord
+	(*VolumeRecord)(nil),                // 5: holdfast.catalog.VolumeRecord
+	(*HolderRecord)(nil),                // 6: holdfast.catalog.HolderRecord
+	(*ShardCommand)(nil),                // 7: holdfast.catalog.ShardCommand
+	(*CommandBatch)(nil),                // 8: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                 // 9: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                // 10: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                 // 11: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),             // 12: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                   // 13: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                // 14: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                 // 15: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                // 16: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                // 17: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 18: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 19: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 20: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
+	(*wire.ShardHistory)(nil),           // 22: holdfast.wire.ShardHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 23: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 24: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 25: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 26: holdfast.wire.GenerationRequest
+	(*wire.FileVersion)(nil),            // 27: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 28: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 29: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 30: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	21, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	22, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
 	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	5,  // 2: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	8,  // 3: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	9,  // 4: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	10, // 5: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	11, // 6: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	12, // 7: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	13, // 8: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	16, // 9: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	22, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	23, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	24, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	7,  // 13: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	14, // 14: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	15, // 15: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	6,  // 16: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	25, // 17: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 18: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	17, // 19: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	26, // 20: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	27, // 21: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	20, // 22: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	28, // 23: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 2: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	9,  // 3: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	10, // 4: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	11, // 5: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	12, // 6: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	13, // 7: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	14, // 8: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	17, // 9: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	23, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	24, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	25, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	8,  // 13: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	15, // 14: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	16, // 15: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	26, // 16: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	7,  // 17: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	27, // 18: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 19: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 20: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	28, // 21: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	29, // 22: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 23: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	30, // 24: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2251,7 +2384,7 @@ func file_catalog_catalog_proto_init() {
 	if File_catalog_catalog_proto != nil {
 		return
 	}
-	file_catalog_catalog_proto_msgTypes[4].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[5].OneofWrappers = []any{
 		(*ShardCommand_BeginUpload)(nil),
 		(*ShardCommand_CommitUpload)(nil),
 		(*ShardCommand_AbortUpload)(nil),
@@ -2266,8 +2399,10 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_EvictCopies)(nil),
 		(*ShardCommand_PurgeRecords)(nil),
 		(*ShardCommand_RaiseCopyLimit)(nil),
+		(*ShardCommand_RaiseCatalogVersion)(nil),
+		(*ShardCommand_AcknowledgeFile)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[17].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[18].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -2279,7 +2414,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

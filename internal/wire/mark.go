@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+)
+
+// AcknowledgeFile records that a committed generation is about to be acknowledged without an upload. It fails with
+// CodeNotFound if the generation is not live.
+var AcknowledgeFile = link.Method[GenerationRequest, Empty]{ID: 170, Name: "AcknowledgeFile"}
+
+const (
+	// markPrefix and a generation are the file ID of a mark.
+	markPrefix = "holdfast acknowledgement"
+	// minMarkGeneration exceeds every generation of a file, so earlier releases of holdfast recover ignore marks.
+	minMarkGeneration = 1 << 62
+)
+
+// Mark orders the acknowledgements and deletes of one generation across rollbacks, which can undo a delete and so let
+// an acknowledgement follow the tombstones.
+//
+// A peer stores a mark as the tombstone of a reserved file ID. Peers of every release therefore sync it, list it, and
+// keep the latest for as long as they keep the file's own tombstone.
+type Mark struct {
+	Generation uint64
+	// Acknowledgement is the generation base of the acknowledging term, which is higher in each later term of any history.
+	Acknowledgement uint64
+	// IsDeleted means that a delete followed that acknowledgement.
+	IsDeleted bool
+}
+
+// Encode returns the entry of a RemoveRequest that stores the mark.
+func (m Mark) Encode() *FileEntry {
+	// Adding Generation keeps a volume's marks distinct, as the pages of ListFiles require.
+	value := 2 * (m.Acknowledgement + m.Generation)
+	if m.IsDeleted {
+		value++
+	}
+	return &FileEntry{FileId: binary.BigEndian.AppendUint64([]byte(markPrefix), m.Generation), Generation: minMarkGeneration + value}
+}
+
+// DecodeMark returns false unless a listed tombstone is a mark.
+func DecodeMark(fileID []byte, generation uint64) (Mark, bool) {
+	suffix, hasPrefix := bytes.CutPrefix(fileID, []byte(markPrefix))
+	if !hasPrefix || len(suffix) != 8 || generation < minMarkGeneration {
+		return Mark{}, false
+	}
+	value := generation - minMarkGeneration
+	mark := Mark{Generation: binary.BigEndian.Uint64(suffix), IsDeleted: value%2 == 1}
+	if mark.Generation >= value/2 {
+		return Mark{}, false
+	}
+	mark.Acknowledgement = value/2 - mark.Generation
+	return mark, true
+}
+
+// AppendDeleteMarks adds to the manifest entries of dead generations the marks that their removal order carries.
+func AppendDeleteMarks(files []*FileEntry) []*FileEntry {
+	for _, file := range files {
+		if file.Acknowledgement != 0 {
+			files = append(files, Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement, IsDeleted: true}.Encode())
+		}
+	}
+	return files
+}
