@@ -61,7 +61,11 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		holder.State, isRenumbered = HolderActive, true
 	case catalogpb.ChangeHolder_CHANGE_REJOIN:
 		isAllowed, isRenumbered = holder.State == HolderExpired, true
-		holder.State, holder.Unreserved = HolderActive, volume.ListFiles().Subtract(volume.ListReturningSlots(&holder))
+		absent := holder.Missing.Subtract(holder.Corrupt).Subtract(holder.Unremoved)
+		holder.State, holder.Unreserved = HolderActive, holder.Unreserved.Union(absent).Intersect(volume.ListFiles())
+	case catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS:
+		isAllowed, isRenumbered = holder.State == HolderExpired, true
+		holder.State = HolderActive
 	case catalogpb.ChangeHolder_CHANGE_BEGIN_DROP:
 		// An upload may have come to rely on an active holder since the decision. An expired one receives no
 		// writes, and is dropped only after its files were verified on other holders.
@@ -73,6 +77,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	case catalogpb.ChangeHolder_CHANGE_CANCEL_DROP:
 		isAllowed = holder.Dropping && holder.Missing == volume.Live
 		holder.Dropping, isRenumbered = false, true
+	case catalogpb.ChangeHolder_CHANGE_REVOKE_DROP:
+		isAllowed, isRenumbered = holder.Dropping, true
+		holder.Dropping = false
 	case catalogpb.ChangeHolder_CHANGE_FORGET:
 		isAllowed, isRemoved = holder.State == HolderExpired, true
 	case catalogpb.ChangeHolder_CHANGE_UNSPECIFIED:
@@ -130,7 +137,7 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 	for generation := range stored.All() {
 		t.meta.WrittenBytes += t.readManifestEntry(volume.ID, generation).SealedSize
 	}
-	holder.clearMissing(stored.Union(listed.Subtract(holder.Corrupt)).Subtract(holder.Unremoved))
+	holder.clearMissing(stored.Union(listed.Subtract(holder.Corrupt)).Union(seqset.Set(update.Verified)).Subtract(holder.Unremoved))
 	if holder.State == HolderExpired {
 		// An order can arrive at any later time, so the decision is final.
 		evicted := seqset.Set(update.Evicted).Intersect(volume.Live)

@@ -22,10 +22,29 @@ func TestReadmittedHolderTakesLastSlotAndNewPlacement(t *testing.T) {
 	}
 }
 
-func TestEvictedCopyIsPossibleUntilItsRemovalIsConfirmed(t *testing.T) {
-	volume := &Volume{LastGeneration: 3, Live: seqset.Of(1, 2, 3)}
-	holder := &Holder{State: HolderExpired, Missing: seqset.Of(2, 3), Unremoved: seqset.Of(2)}
-	if actual, expected := volume.ListReturningSlots(holder), seqset.Of(1, 2); actual != expected {
-		t.Errorf("possible copies are %x; expected %x", actual, expected)
+func TestRejoinTakesSlots(t *testing.T) {
+	// The holder has generation 1, has yet to remove 2, has an empty slot of 3, and no slot of 4.
+	for change, expected := range map[catalogpb.ChangeHolder_Change]seqset.Set{
+		catalogpb.ChangeHolder_CHANGE_REJOIN:           seqset.Of(1, 2),
+		catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS: seqset.Of(1, 2, 3),
+	} {
+		shard := openTestShard(t)
+		for index := range 4 {
+			shard.upload(makeFileID(index), 1, "")
+		}
+		peerID := shard.GetVolume(1).FindPlacement(1).PeerID
+		update := func(update *catalogpb.CopyUpdate) {
+			update.VolumeId, update.PeerId = 1, peerID
+			requireSuccess(t, shard.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}}).Err)
+		}
+		update(&catalogpb.CopyUpdate{Lost: []byte(seqset.Of(2, 3, 4))})
+		requireSuccess(t, shard.execute(&catalogpb.EvictCopies{VolumeId: 1, Placement: 1, Generations: []byte(seqset.Of(2, 4))}).Err)
+		update(&catalogpb.CopyUpdate{Removed: []byte(seqset.Of(4))})
+		requireSuccess(t, shard.execute(&catalogpb.ChangeHolder{VolumeId: 1, Placement: 1, Change: catalogpb.ChangeHolder_CHANGE_EXPIRE}).Err)
+		requireSuccess(t, shard.execute(&catalogpb.ChangeHolder{VolumeId: 1, Placement: 1, Change: change}).Err)
+		if volume := shard.GetVolume(1); volume.ListSlots(volume.FindPeer(peerID)) != expected {
+			t.Errorf("after %v the holder is %+v; expected the slots %x", change, volume.FindPeer(peerID), expected)
+		}
+		shard.close()
 	}
 }

@@ -45,13 +45,13 @@ func (v *Volume) ListSlots(holder *Holder) seqset.Set {
 	if holder.State == HolderExpired {
 		return ""
 	}
-	return v.ListFiles().Subtract(holder.Unreserved)
+	return v.ListReturningSlots(holder)
 }
 
-// ListReturningSlots returns the files of which an expired holder takes a slot when it rejoins.
+// ListReturningSlots returns the files of which an expired holder takes a slot when it rejoins. Empty slots are
+// included: a write from before the expiry can still arrive, and only an eviction or a drop fences it.
 func (v *Volume) ListReturningSlots(holder *Holder) seqset.Set {
-	absent := holder.Missing.Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-	return v.ListFiles().Subtract(absent).Subtract(holder.Unreserved)
+	return v.ListFiles().Subtract(holder.Unreserved)
 }
 
 // MakeRetainedSlotLister lists the slots that remain once all holders but unresponsivePeerIDs have confirmed their orders.
@@ -129,7 +129,9 @@ func (t *shardTransaction) evictCopies(command *catalogpb.EvictCopies) Result {
 	}
 	// An order can arrive at any later time, so the decision is final.
 	holder = t.editVolume(volume.ID).FindPeer(holder.PeerID)
-	holder.Missing, holder.Owed = holder.Missing.Union(evicted.Intersect(volume.Live)), holder.Owed.Subtract(evicted)
-	holder.Unremoved = holder.Unremoved.Union(evicted)
+	holder.Missing, holder.Unremoved = holder.Missing.Union(evicted.Intersect(volume.Live)), holder.Unremoved.Union(evicted)
+	if !command.KeepsOwed {
+		holder.Owed = holder.Owed.Subtract(evicted)
+	}
 	return Result{}
 }

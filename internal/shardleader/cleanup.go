@@ -223,22 +223,24 @@ func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder
 }
 
 func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, isSurplus bool) error {
-	if generations.IsEmpty() {
-		return nil
+	for !generations.IsEmpty() {
+		files, batch, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
+		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)
+		if cancel(); err != nil {
+			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)
+		}
+		update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(batch)}
+		if err := l.updateHolder(ctx, update); err != nil {
+			return err
+		}
+		generations = generations.Subtract(batch)
 	}
-	files, generations, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
-	if _, err := wire.Remove.Call(ctx, l.Network.Route(holder.PeerID), request); err != nil {
-		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)
-	}
-	return l.updateHolder(ctx, &catalogpb.CopyUpdate{
-		VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(generations),
-	})
+	return nil
 }
 
 // dropEmptyHolder frees the slot of a holder that has no copy. It asks the peer first, so that a wrong record

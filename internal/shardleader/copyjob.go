@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,12 +39,21 @@ type copyJob struct {
 	destination   catalog.Holder
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
+	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
+	lacking atomic.Pointer[seqset.Set]
 
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
 	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
 	hasPeerFailed bool
+}
+
+func (j *copyJob) listNeededFiles() seqset.Set {
+	if lacking := j.lacking.Load(); lacking != nil {
+		return j.files.Intersect(*lacking)
+	}
+	return j.files
 }
 
 // readManifest returns the entries of the lowest generations of a set, at least one and within the limits.
@@ -76,7 +86,7 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
 		volume := l.getVolume(job.volumeID)
-		remaining := job.files.Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
+		remaining := job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
 		if remaining.IsEmpty() {
 			return firstFailure
 		}

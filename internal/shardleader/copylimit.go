@@ -64,6 +64,14 @@ func (l *Leader) reserveSlots(ctx context.Context, volumeID, peerID uint64, file
 	return result.Placement, err
 }
 
+// evictEmptySlots commits the eviction of those of a placement's slots of files for which no bytes are on record.
+func (l *Leader) evictEmptySlots(ctx context.Context, volumeID uint64, placement uint32, files seqset.Set) error {
+	// Every slot is in excess of a SlotCount of 0.
+	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files)}
+	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: command}})
+	return err
+}
+
 // expireHolders expires holders while one of files has more than slotCount slots. Expiry is committed only when a slot
 // is needed, so most peers that return after the departure timeout still have their slots and nothing to reconcile.
 func (l *Leader) expireHolders(ctx context.Context, volumeID uint64, files seqset.Set, slotCount int) error {
@@ -111,15 +119,18 @@ func (l *Leader) mayHaveReturned(holder *catalog.Holder, peer *roster.Peer) bool
 	return row != *peer
 }
 
-// rejoinHolder gives an expired holder the slots of its copies, unless its peer is absent.
+// rejoinHolder gives an expired holder its earlier slots, unless its peer is absent.
 func (l *Leader) rejoinHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	change := catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS
 	switch {
 	case l.confirmAbsence(ctx, holder.PeerID):
 		return nil
 	case !l.HasCatalogVersion(wire.CatalogVersion2):
 		return errUpgradeNeeded
+	case !l.HasCatalogVersion(wire.CatalogVersion3):
+		change = catalogpb.ChangeHolder_CHANGE_REJOIN
 	}
-	return ignoreConflict(l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REJOIN))
+	return ignoreConflict(l.changeHolder(ctx, volume, holder.Placement, change))
 }
 
 var errUpgradeNeeded = errors.New("holders are reconciled only after every coordinator is upgraded")

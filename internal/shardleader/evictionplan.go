@@ -121,29 +121,32 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 	if !j.isForUpload {
 		return true
 	}
-	// The upload may still fail, and a file whose readable copies span three groups has none to regain.
-	losesSpread := slot.isVerified && len(slots) <= j.Settings.GetCopyLimit() && hasReadableSpread(table, slots) && !hasReadableSpread(table, others)
-	return !losesSpread && j.countUploadGroups(table, others) == j.countUploadGroups(table, slots)
+	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
+	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slots, others))
 }
 
-// hasReadableSpread reports whether the readable copies on trusted peers span the groups of an acknowledgement.
-func hasReadableSpread(table *roster.Table, slots []fileSlot) bool {
-	var factors []policy.Factors
-	for _, slot := range slots {
-		if slot.isReadable && !slot.peer.Distrusted {
-			factors = append(factors, table.Population.GetFactors(slot.peer.Index))
-		}
+// canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
+// Either readable copies in three groups remain, or three groups do not fit in the copy limit and the eviction brings them closer.
+func (j *trimJob) canReplaceCopy(table *roster.Table, slots, others []fileSlot) bool {
+	// A holder that failed the upload but returned its copy has not lost its group.
+	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
+	if countSlotGroups(table, others, func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }) == wire.AcknowledgementGroups {
+		return true
 	}
-	return countSpread(factors).covers(groupSpread)
+	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
+	return groupCount+freeCount < wire.AcknowledgementGroups && countSlotGroups(table, others, isWorking) == groupCount
 }
 
-// countUploadGroups counts the churn groups that the upload can use, up to the number that it needs.
-func (j *trimJob) countUploadGroups(table *roster.Table, slots []fileSlot) int {
+// isUploadTarget reports whether the upload can verify or write a copy in slot.
+func (j *trimJob) isUploadTarget(slot fileSlot) bool {
+	return slot.isEvictable && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID)
+}
+
+// countSlotGroups counts the churn groups of the included slots, up to the number that an acknowledgement needs.
+func countSlotGroups(table *roster.Table, slots []fileSlot, isIncluded func(fileSlot) bool) int {
 	var factors []policy.Factors
-	for _, slot := range slots {
-		if slot.isEvictable && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID) {
-			factors = append(factors, table.Population.GetFactors(slot.peer.Index))
-		}
+	for _, slot := range filterSlots(slots, isIncluded) {
+		factors = append(factors, table.Population.GetFactors(slot.peer.Index))
 	}
 	return min(countSpread(factors).groups, wire.AcknowledgementGroups)
 }

@@ -56,8 +56,8 @@ type volumeWork struct {
 	belowFloorSince time.Duration
 	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
 	waitUntil time.Duration
-	// repairing is the files that the running repair copies.
-	repairing seqset.Set
+	// repair is the running repair, or nil.
+	repair *copyJob
 	// failedDestinations maps the holders to which repairs keep failing to the time when they may be tried again.
 	failedDestinations map[uint64]time.Time
 	// owed is the generations that were owed to some holder at owedTime.
@@ -270,8 +270,10 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	}
 	work.belowFloor, work.waitUntil = belowFloor, 0
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
-	if !work.repairing.IsEmpty() && work.repairing.Intersect(lacking).IsEmpty() {
-		work.transfer.cancel()
+	if work.repair != nil {
+		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {
+			work.transfer.cancel()
+		}
 	}
 }
 

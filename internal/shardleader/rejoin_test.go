@@ -200,3 +200,34 @@ func TestTwoExpiredGroupsRegainTheirSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteDelayedPastRejoinStaysWithinLimit(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		files := s.uploadFiles(2, smallFileSize)
+		delayed, retained := files[0], files[1]
+		returning := s.listReadableCopies(delayed)[0]
+		placement := s.group.shard.GetVolume(delayed.volumeID).FindPeer(returning).Placement
+		s.setRefusesWrites(true, returning)
+		s.loseFile(true, delayed, returning)
+		time.Sleep(policyHour)
+		s.setOnline(false, returning)
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, files...)
+
+		// The other file needs the returning copy, so no drop of the holder fences its earlier placement.
+		lacking := s.listReadableCopies(retained)[0]
+		s.setRefusesWrites(true, lacking)
+		s.loseFile(true, retained, lacking)
+		time.Sleep(policyHour)
+		s.setRefusesWrites(false, returning)
+		s.setOnline(true, returning)
+		time.Sleep(2 * policyHour)
+		s.requireReadable(3, files...)
+
+		s.withLock(func() { s.appendFile(returning, delayed.volumeID, placement, delayed.generation, false) })
+		time.Sleep(2 * policyHour)
+		if copies := s.listDiskCopies(delayed); len(copies) != 3 {
+			s.t.Fatalf("a write under placement %d, from before the expiry, left copies on %v; expected 3", placement, copies)
+		}
+	})
+}

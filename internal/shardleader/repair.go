@@ -208,7 +208,7 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
 	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(err error) {
 		m.inventoryAfterFailure(job, err)
-		work.repairing = ""
+		work.repair = nil
 		if work.transfer.failureCount >= 2 && job.destination.State != catalog.HolderStaged {
 			if work.failedDestinations == nil {
 				work.failedDestinations = map[uint64]time.Time{}
@@ -218,7 +218,7 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 		m.plan(func(*roster.Table) { m.planner.FinishTransfer(transfer) })
 	})
 	if isStarted {
-		work.repairing = job.files
+		work.repair = job
 	}
 	return isStarted
 }
@@ -243,6 +243,7 @@ func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
 	return err
 }
 
+// activate turns the staged files that are still needed into copies.
 func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -251,14 +252,22 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	if peer := l.Roster.GetPeer(job.destination.PeerID); !peer.IsOnline() {
 		return fmt.Errorf("destination %016x of volume %016x went offline", peer.ID, job.volumeID)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
-	defer cancel()
-	volume := l.getVolume(job.volumeID)
-	// A holder may have rejoined during the transfer, and a peer activates all staged files or none.
-	if l.selectWritableFiles(volume, job.destination.Placement, job.copied) != job.copied {
+	volume, needed := l.getVolume(job.volumeID), job.listNeededFiles()
+	live := job.copied.Intersect(volume.Live)
+	if live.Intersect(needed).IsEmpty() {
+		job.copied = ""
+		return nil
+	}
+	// A holder may have rejoined during the transfer.
+	if l.selectWritableFiles(volume, job.destination.Placement, live) != live {
 		return l.newLimitError(volume.ID)
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), orderTimeout)
+	defer cancel()
 	if err := l.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
+		return err
+	}
+	if err := l.excludeStagedFiles(ctx, job, job.files.Subtract(needed)); err != nil {
 		return err
 	}
 	inventory, err := wire.Activate.Call(ctx, l.Network.Route(job.destination.PeerID), makePlacementRequest(volume, &job.destination))
@@ -269,4 +278,20 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 	activated, err := seqset.Parse(inventory.Generations)
 	job.copied = job.copied.Intersect(activated)
 	return err
+}
+
+// excludeStagedFiles has a job's destination remove the unneeded files and those that were deleted during the transfer,
+// because a peer activates every staged file that has no tombstone.
+func (l *Leader) excludeStagedFiles(ctx context.Context, job *copyJob, unneeded seqset.Set) error {
+	if !unneeded.IsEmpty() && l.HasCatalogVersion(wire.CatalogVersion2) {
+		if err := l.evictEmptySlots(ctx, job.volumeID, job.destination.Placement, unneeded); ignoreConflict(err) != nil {
+			return err
+		}
+	}
+	volume := l.getVolume(job.volumeID)
+	holder := volume.FindPlacement(job.destination.Placement)
+	if holder == nil {
+		return fmt.Errorf("placement %d of volume %016x ended during its activation", job.destination.Placement, job.volumeID)
+	}
+	return l.removeFiles(ctx, volume, holder)
 }

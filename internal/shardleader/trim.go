@@ -82,7 +82,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return errNoSurplusCopy
 	case !j.HasCatalogVersion(wire.CatalogVersion2):
 		return errUpgradeNeeded
-	case !j.probeHolders(ctx, plan) || !j.verifyCopies(ctx, volume, plan):
+	case !j.probeHolders(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
@@ -111,16 +111,39 @@ func (j *trimJob) probeRemoval(ctx context.Context, peerID uint64) bool {
 	return err == nil
 }
 
-// probeHolders reports whether all holders that lose copies answer. An eviction that is not confirmed costs a copy and
-// frees no slot.
-func (j *trimJob) probeHolders(ctx context.Context, plan evictionPlan) bool {
-	isEvicted, previousCount := map[uint64]bool{}, len(j.unresponsivePeerIDs)
+// listSuspectCopies returns, by peer ID, the copies on holders that failed the upload, of the files that lose a copy in plan.
+// Such a holder may only have been unreachable from the upload's gateway. Those that failed this job too are omitted.
+func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) map[uint64]seqset.Set {
+	var evicted seqset.Set
+	for key, files := range plan {
+		evicted = evicted.Union(files.Intersect(volume.ListCopies(volume.FindPeer(key.peerID))))
+	}
+	copies := map[uint64]seqset.Set{}
+	for _, peerID := range j.failedPeerIDs {
+		holder := volume.FindPeer(peerID)
+		if holder == nil || slices.Contains(j.unresponsivePeerIDs, peerID) {
+			continue
+		}
+		if files := evicted.Intersect(volume.ListCopies(holder)).Subtract(j.unreadable[peerID]); !files.IsEmpty() {
+			copies[peerID] = files
+		}
+	}
+	return copies
+}
+
+// probeHolders reports whether all holders that lose copies or have suspect ones answer. An eviction that is not confirmed
+// costs a copy and frees no slot, and a read from an unresponsive peer has a longer timeout than a probe.
+func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
+	isProbed, previousCount := map[uint64]bool{}, len(j.unresponsivePeerIDs)
 	for key := range plan {
-		isEvicted[key.peerID] = true
+		isProbed[key.peerID] = true
+	}
+	for peerID := range j.listSuspectCopies(volume, plan) {
+		isProbed[peerID] = true
 	}
 	var probes sync.WaitGroup
 	var mutex sync.Mutex
-	for peerID := range isEvicted {
+	for peerID := range isProbed {
 		probes.Go(func() {
 			if !j.probeRemoval(ctx, peerID) {
 				mutex.Lock()
@@ -147,10 +170,9 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 	}
 	for key, files := range plan {
 		addRead(key.remainingPeerID, files)
-		// A holder that failed the upload may only have been unreachable from its gateway.
-		if key.remainingPeerID != 0 && slices.Contains(j.failedPeerIDs, key.peerID) {
-			addRead(key.peerID, files.Intersect(volume.ListCopies(volume.FindPeer(key.peerID))).Subtract(j.unreadable[key.peerID]))
-		}
+	}
+	for peerID, files := range j.listSuspectCopies(volume, plan) {
+		addRead(peerID, files)
 	}
 	var reads sync.WaitGroup
 	for _, job := range jobs {

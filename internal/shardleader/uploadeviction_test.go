@@ -2,7 +2,9 @@ package shardleader
 
 import (
 	"testing"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -17,5 +19,41 @@ func TestUploadKeepsReadableCopiesInThreeGroups(t *testing.T) {
 		repeated, err := s.storeFile(file.id, smallFileSize, 3)
 		s.require(err)
 		s.require(s.commitFile(repeated))
+	})
+}
+
+// All three holders fail the upload, and one is offline. The upload asks for three free slots, but the file's two
+// suffice, because the leader can read a copy back.
+func TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups(t *testing.T) {
+	for name, readCode := range map[string]link.Code{"two readable copies": 0, "one readable copy": link.CodeInternal} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{24, 12, 3, 2}, func(s *simulation) {
+				file := s.uploadFiles(1, smallFileSize)[0]
+				holders := s.listRecordedCopies(file)
+				s.editPeers(func(peer *mockPeer) { peer.readCode = readCode }, holders[1])
+				s.setOnline(false, holders[2])
+				time.Sleep(100 * time.Millisecond) // The roster has the departure, and no repair has finished.
+				request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders}
+				_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
+				s.requireDiskCopies(file, holders...)
+
+				request.FailedPeerIds = holders[1:]
+				_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+				s.require(err)
+				s.requireDiskCopies(file, holders...)
+			})
+		})
+	}
+}
+
+func TestUploadReplacesUnreadableCopyWithoutFreeSlot(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]}
+		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		s.requireDiskCopies(file, holders[1:]...)
 	})
 }

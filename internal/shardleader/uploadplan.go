@@ -50,6 +50,11 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
 	volume, getClass, plan := l.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	// file can be older than a delete. A dead generation has no slots, so nothing would count or remove a copy of it.
+	if !volume.Live.Contains(file.Generation) && !volume.Pending.Contains(file.Generation) {
+		plan.isUnwritable = true
+		return plan
+	}
 	plan.isUnwritable = l.listUnwritableFiles(table, volume).Contains(file.Generation)
 	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
 	for index := range volume.Holders {

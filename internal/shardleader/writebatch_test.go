@@ -3,7 +3,9 @@ package shardleader
 import (
 	"bytes"
 	"testing"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -56,5 +58,21 @@ func TestWriteBatchAnswersEachWriteByItself(t *testing.T) {
 			t.Errorf("results are %v; expected a known file, a created one, and no targets where holders must be added", results)
 		}
 		s.requireAccurateCatalog(known, pending)
+	})
+}
+
+func TestIntentHasNoTargetsForGenerationThatWasDeletedMeanwhile(t *testing.T) {
+	runSimulation(t, layout{6, 3, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		write, err := s.leader.Load().prepareWrite(&wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{
+			BeginUpload: &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize},
+		}})
+		s.require(err)
+		s.require(s.deleteFile(file))
+		time.Sleep(time.Second) // The holders confirm the removal, and so have no slot.
+		result, err := write.finish(catalog.Result{})
+		if err != nil || result.BeginUpload != nil {
+			s.t.Errorf("the result is %v, %v; expected an empty one, so that the gateway begins again", result, err)
+		}
 	})
 }
