@@ -13,8 +13,10 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -85,6 +87,16 @@ func (c *Cluster) NewS3Client(gatewayIndex int) *s3.Client {
 			return aws.Credentials{AccessKeyID: access.AccessKey, SecretAccessKey: access.SecretKey}, nil
 		}),
 	})
+}
+
+// SignS3Request signs a request, but not its body, with the cluster's keys.
+func (c *Cluster) SignS3Request(request *http.Request) {
+	c.T.Helper()
+	const payloadHash = "UNSIGNED-PAYLOAD"
+	access := c.Manifest().S3
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	keys := aws.Credentials{AccessKeyID: access.AccessKey, SecretAccessKey: access.SecretKey}
+	c.Require(v4.NewSigner().SignHTTP(c.T.Context(), keys, request, payloadHash, "s3", S3Region, time.Now()))
 }
 
 // NewCommand returns a holdfast command that addresses this cluster. An operator's command also needs the arguments

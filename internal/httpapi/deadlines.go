@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"mime"
 	"net/http"
@@ -29,6 +30,22 @@ func (h *Handler) readBody(current exchange, consume func(body io.Reader, verify
 			"the body arrived slower than %d bytes per %v", httpbody.MinProgressBytes, h.config.StallTimeout)
 	}
 	return err
+}
+
+// checkUnusedBody refuses a change that has a body which its operation would drop. An empty chunked body is none.
+func (h *Handler) checkUnusedBody(current exchange) error {
+	request := current.request
+	if request.ContentLength == 0 || (request.Method != http.MethodPut && request.Method != http.MethodDelete) {
+		return nil
+	}
+	if request.ContentLength < 0 {
+		body := httpbody.NewReader(current.writer, request, h.config.StallTimeout)
+		defer body.Finish(false)
+		if _, err := io.ReadFull(body, make([]byte, 1)); errors.Is(err, io.EOF) {
+			return nil
+		}
+	}
+	return newRequestError("%s of %.200q takes no body; a file belongs at %s/BUCKET/objects/KEY or %s", request.Method, request.URL.Path, bucketsPath, filesPath)
 }
 
 func (h *Handler) newBodyWriter(current exchange) *httpbody.Writer {

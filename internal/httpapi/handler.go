@@ -82,12 +82,14 @@ type operation struct {
 	honoursHeader func(name string) bool
 	// hasValidators is set for a read that evaluates preconditions.
 	hasValidators bool
+	// takesBody is set for a change that stores its body. Any other change refuses one.
+	takesBody bool
 }
 
 // route maps the methods of one path to operations. HEAD uses get.
 type route struct {
 	get, put, delete, options *operation
-	hasHash                   bool
+	hasHash, hasKey           bool
 	allow                     string
 }
 
@@ -137,7 +139,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.fileRoute.get.hasValidators = true
 	h.fileRoute.delete.honoursHeader = func(name string) bool { return strings.HasPrefix(name, "If-") }
-	h.fixedRoutes[filesPath].put.honoursHeader = httpheader.IsDigestHeader
+	h.fixedRoutes[filesPath].put.honoursHeader, h.fixedRoutes[filesPath].put.takesBody = httpheader.IsDigestHeader, true
 	if config.Names != nil {
 		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation).setScope(scopeNamedFile))
 		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
@@ -165,6 +167,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		metrics = operation.metrics
 		if err = h.authorizeRequest(&current, operation); err == nil {
 			current.query, err = operation.checkRequest(request)
+		}
+		if err == nil && !operation.takesBody {
+			err = h.checkUnusedBody(current)
 		}
 		if err == nil {
 			status, err = operation.serve(current)

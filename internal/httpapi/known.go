@@ -67,9 +67,6 @@ func (h *Handler) serveMetadataUpdate(current exchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if request.ContentLength != 0 {
-		return 0, newRequestError("the request has a body; expected only the headers Content-Type and %s", client.ModTimeHeader)
-	}
 	var expectedHash [32]byte
 	if hashText := request.Header.Get(client.SHA256Header); !decodeHash(&expectedHash, hashText) {
 		return 0, newRequestError("%s is %.100q; expected the SHA-256 of the object's content", client.SHA256Header, hashText)

@@ -32,13 +32,13 @@ type NamesConfig struct {
 
 // splitNamePath parses /v1/buckets/{bucket}/{resource}/{key}. It splits the escaped path, so that an escaped slash
 // cannot end the bucket.
-func splitNamePath(location *url.URL) (name names.Name, resource string) {
+func splitNamePath(location *url.URL) (name names.Name, resource string, hasKey bool) {
 	bucket, rest, _ := strings.Cut(strings.TrimPrefix(location.EscapedPath(), bucketsPath+"/"), "/")
-	resource, key, _ := strings.Cut(rest, "/")
+	resource, key, hasKey := strings.Cut(rest, "/")
 	// An escaped path is always valid.
 	name.Bucket, _ = url.PathUnescape(bucket)
 	name.Key, _ = url.PathUnescape(key)
-	return name, resource
+	return name, resource, hasKey
 }
 
 // addNameRoutes fills nameRoutes, whose keys are the resources of splitNamePath.
@@ -56,17 +56,19 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 			delete: define("delete_bucket", permissionDelete, h.serveBucketDeletion),
 		},
 		"objects": {
+			hasKey: true,
 			allow:  "GET, HEAD, PUT, DELETE",
 			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
 			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
 			delete: define("delete_object", permissionDelete, h.serveObjectDeletion),
 		},
 		"metadata": {
-			allow: "GET, HEAD, PUT",
-			get:   define("stat_object", readPermission, h.serveMetadata),
-			put:   define("update_object", permissionWrite, h.serveMetadataUpdate),
+			hasKey: true,
+			allow:  "GET, HEAD, PUT",
+			get:    define("stat_object", readPermission, h.serveMetadata),
+			put:    define("update_object", permissionWrite, h.serveMetadataUpdate),
 		},
-		"links": {allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"links": {hasKey: true, allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
 		"settings": {
 			allow: "PUT",
 			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
@@ -76,19 +78,24 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 	preflight.ignoresQuery = true
 	h.nameRoutes["objects"].options, h.nameRoutes["metadata"].options = preflight, preflight
 	objects := h.nameRoutes["objects"]
-	objects.get.hasValidators, objects.put.honoursHeader = true, isObjectPutHeader
+	objects.get.hasValidators, objects.put.honoursHeader, objects.put.takesBody = true, isObjectPutHeader, true
 	h.nameRoutes["metadata"].put.honoursHeader = isAttachmentHeader
 }
 
-// findNameRoute sets current.name, or returns nil for a path that is not under /v1/buckets/.
+// findNameRoute sets current.name, or returns nil for a path that is no route under /v1/buckets/.
 func (h *Handler) findNameRoute(current *exchange) *route {
 	location := current.request.URL
 	if !strings.HasPrefix(location.EscapedPath(), bucketsPath+"/") {
 		return nil
 	}
-	name, resource := splitNamePath(location)
+	name, resource, hasKey := splitNamePath(location)
+	found := h.nameRoutes[resource]
+	// With a doubled slash, an object's path would otherwise address its bucket.
+	if found == nil || (hasKey && !found.hasKey) {
+		return nil
+	}
 	current.name = name
-	return h.nameRoutes[resource]
+	return found
 }
 
 func newRequestError(format string, args ...any) error {
@@ -140,9 +147,6 @@ func (h *Handler) serveBucketSettings(current exchange) (int, error) {
 	isPublic, err := strconv.ParseBool(current.query.Get("public_read"))
 	if err != nil {
 		return 0, newRequestError("public_read is %.40q; expected true or false", current.query.Get("public_read"))
-	}
-	if current.name.Key != "" || current.request.ContentLength != 0 {
-		return 0, newRequestError("the request has a key or a body; settings are query parameters, and apply to a whole bucket")
 	}
 	maxAge, err := current.parseInteger("max_age_s", int(client.DefaultMaxAge.Seconds()), 0, int(client.MaxAgeLimit.Seconds()))
 	if err != nil {

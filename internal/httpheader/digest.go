@@ -23,7 +23,7 @@ var (
 	// ErrDigestMismatch means that a body differs from a declared digest.
 	ErrDigestMismatch = errors.New("digest mismatch")
 	// ErrLengthRequired means that the end of a request's body is unknown.
-	ErrLengthRequired = errors.New("an HTTP/1.0 upload needs Content-Length")
+	ErrLengthRequired = errors.New("an upload needs Content-Length, or a chunked body over HTTP/1.1")
 )
 
 const sha256Name = "sha-256"
@@ -136,9 +136,10 @@ func (d *Digests) Verify(bodySHA256 [32]byte) error {
 	return d.checkTrailer()
 }
 
-// CheckUploadFraming fails for HTTP/1.0 without Content-Length, where net/http presents any body as an empty one.
+// CheckUploadFraming fails for a request that declares no body, not even an empty one. net/http presents it as empty,
+// whatever follows its header.
 func CheckUploadFraming(request *http.Request) error {
-	if !request.ProtoAtLeast(1, 1) && request.Header["Content-Length"] == nil {
+	if request.ContentLength == 0 && request.Header["Content-Length"] == nil {
 		return ErrLengthRequired
 	}
 	return nil

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"math"
 	"net/http"
@@ -18,8 +19,15 @@ var archiveOwner = &owner{"holdfast", "holdfast"}
 
 // createBucket succeeds for an existing bucket, as S3 does in its default region.
 func (h *Handler) createBucket(e *exchange) error {
-	// The body can name a region, and the archive serves every region.
-	if _, err := e.readSmallBody(true); err != nil {
+	// The body can name a region, and the archive serves every region. Any other body would be a file that is not stored.
+	var configuration struct {
+		XMLName xml.Name `xml:"CreateBucketConfiguration"`
+	}
+	body, err := e.readSmallBody(true)
+	if err == nil && len(body) > 0 {
+		err = decodeXML(body, &configuration)
+	}
+	if err != nil {
 		return err
 	}
 	if err := h.Names.CreateBucket(e.ctx, e.name.Bucket); err != nil && !errors.Is(err, names.ErrBucketExists) {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -47,6 +48,7 @@ type Handler struct {
 	verifier   verifier
 	redactor   httperror.Redactor
 	operations []operation
+	xmlMemory  *semaphore.Weighted
 	requests   *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
 }
@@ -54,7 +56,7 @@ type Handler struct {
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Handler{Config: config, verifier: verifier{findCredential: config.Keyring.FindCredential}}
+	h := &Handler{Config: config, verifier: verifier{findCredential: config.Keyring.FindCredential}, xmlMemory: semaphore.NewWeighted(xmlMemoryBytes)}
 	h.operations = h.listOperations()
 	h.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "holdfast_s3_requests_total", Help: "S3 requests by operation and status.",
@@ -80,10 +82,15 @@ type exchange struct {
 	signature *signature
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
 	publicBucket *names.PublicBucket
+	// sourceHashText is the SHA-256 that CopyObject expects of its source, or empty.
+	sourceHashText string
 	// body is nil for a request without one.
 	body *httpbody.Reader
 	// status is zero until the response starts.
 	status int
+	// xmlMemoryBytes is the request's share of xmlMemory.
+	xmlMemory      *semaphore.Weighted
+	xmlMemoryBytes int64
 }
 
 func (e *exchange) setStatus(status int) {
@@ -113,7 +120,16 @@ func (e *exchange) writeEmpty(status int) error {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	e := &exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID()}
+	e := &exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: h.xmlMemory}
+	defer func() {
+		if e.xmlMemoryBytes > 0 {
+			h.xmlMemory.Release(e.xmlMemoryBytes)
+		}
+	}()
+	// net/http sends no 100 for an empty body. botocore then takes this response for that of its next upload too.
+	if request.ContentLength == 0 && request.ProtoAtLeast(1, 1) && strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+		writer.WriteHeader(http.StatusContinue)
+	}
 	// No cache may store a response, unless its operation replaces Cache-Control.
 	header := writer.Header()
 	header["X-Amz-Request-Id"], header["Cache-Control"] = []string{e.requestID}, noStoreValue
@@ -175,6 +191,11 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	}
 	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
 		return found, err
+	}
+	if found.isCopy {
+		// In a copy, this header describes the source and not the body.
+		e.sourceHashText = request.Header.Get("X-Holdfast-Sha256")
+		request.Header.Del("X-Holdfast-Sha256")
 	}
 	return found, e.checkUnusedBody(found.name)
 }

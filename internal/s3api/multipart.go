@@ -73,21 +73,21 @@ func (h *Handler) createUpload(e *exchange) error {
 	return e.writeXML("InitiateMultipartUploadResult", e.makeUploadName(uploadID))
 }
 
-// preparePart returns the part's number and the upload's checksum algorithm.
-func (h *Handler) preparePart(e *exchange) (partNumber int, algorithm string, err error) {
+// preparePart returns the part's number and its upload.
+func (h *Handler) preparePart(e *exchange) (partNumber int, upload *names.Upload, err error) {
 	if partNumber, err = e.parsePartNumber(); err != nil {
-		return 0, "", err
+		return 0, nil, err
 	}
-	upload, err := h.Names.StatUpload(e.ctx, e.name, e.getUploadID())
-	return partNumber, upload.GetChecksum().GetAlgorithm(), err
+	upload, err = h.Names.StatUpload(e.ctx, e.name, e.getUploadID())
+	return partNumber, upload, err
 }
 
 func (h *Handler) uploadPart(e *exchange) error {
-	partNumber, algorithm, err := h.preparePart(e)
+	partNumber, upload, err := h.preparePart(e)
 	if err != nil {
 		return err
 	}
-	body, attributes, err := h.receiveBody(e, algorithm)
+	body, attributes, err := h.receiveBody(e, upload.Checksum.GetAlgorithm())
 	if err != nil {
 		return err
 	}
@@ -101,15 +101,16 @@ func (h *Handler) uploadPart(e *exchange) error {
 
 func (h *Handler) copyPart(e *exchange) error {
 	source, sourceErr := parseCopySource(e.request.Header)
-	partNumber, algorithm, err := h.preparePart(e)
+	partNumber, upload, err := h.preparePart(e)
 	if err := cmp.Or(sourceErr, err); err != nil {
 		return err
 	}
 	var part *names.Object
 	if err := e.runWithKeepalive(func() error {
 		return h.Names.Visit(e.ctx, source, func(object *names.Object) error {
-			slice, err := h.sliceSource(e, object, algorithm)
+			slice, err := h.sliceSource(e, object, upload.Checksum.GetAlgorithm())
 			if err == nil {
+				slice.IsSelfCopy = source == e.name && !hasNewHeader(upload.Headers, object)
 				part, err = h.Names.PutSlice(e.ctx, e.name, e.getUploadID(), partNumber, slice)
 			}
 			return err
@@ -261,6 +262,9 @@ func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completio
 	}
 	if completion.Parts, err = selectParts(listed, stored); err != nil {
 		return completion, err
+	}
+	if isSelfCopy(completion.Parts) {
+		return completion, newSelfCopyError(e.name)
 	}
 	var size int64
 	for _, part := range completion.Parts {

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"hash"
 	"io"
 	"net/http"
@@ -166,21 +165,4 @@ func (h *Handler) receiveBody(e *exchange, requiredAlgorithm string) (*gateway.U
 		return nil, names.Attributes{}, err
 	}
 	return upload, body.getAttributes(), nil
-}
-
-func (e *exchange) readSmallBody(hasChecksums bool) ([]byte, error) {
-	body, err := e.openPayload(hasChecksums, "")
-	if err != nil {
-		return nil, err
-	}
-	var data []byte
-	if body.size <= maxXMLBytes {
-		if data, err = io.ReadAll(io.LimitReader(body, maxXMLBytes+1)); err != nil {
-			return nil, fmt.Errorf("%w: %w", gateway.ErrIncompleteBody, err)
-		}
-	}
-	if body.size > maxXMLBytes || len(data) > maxXMLBytes {
-		return nil, newError(codeMessageTooLong, "the body exceeds %d bytes", maxXMLBytes)
-	}
-	return data, body.verifyDigests(sha256.Sum256(data))
 }

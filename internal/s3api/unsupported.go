@@ -18,7 +18,6 @@ func checkVersionID(versionID string) error {
 const encryptionHeader = "X-Amz-Server-Side-Encryption"
 
 var (
-	uploadOperations      = []string{"PutObject", "UploadPart"}
 	bodyOperations        = []string{"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "CreateBucket"}
 	conditionalOperations = []string{"GetObject", "HeadObject", "PutObject", "CopyObject", "DeleteObject", "CompleteMultipartUpload"}
 	readOperations        = []string{"GetObject", "HeadObject"}
@@ -43,6 +42,7 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Meta-"},
 	{prefix: "X-Amz-Metadata-Directive"},
 	{prefix: "X-Amz-Tagging-Directive"},
+	{prefix: "X-Amz-Object-Annotation-Directive"},
 	{prefix: "X-Amz-Decoded-Content-Length"},
 	{prefix: "X-Amz-Sdk-"},
 	{prefix: "X-Amz-Checksum-Algorithm"},
@@ -55,7 +55,7 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Copy-Source-If-", operations: []string{"CopyObject", "UploadPartCopy"}},
 	{prefix: "X-Amz-Copy-Source-", operations: noOperations},
 	{prefix: "X-Amz-Copy-Source"},
-	{prefix: "X-Holdfast-Sha256", operations: uploadOperations, isIgnoredInReads: true},
+	{prefix: "X-Holdfast-Sha256", operations: []string{"PutObject", "UploadPart", "CopyObject"}, isIgnoredInReads: true},
 	{prefix: "X-Holdfast-", operations: noOperations, isIgnoredInReads: true},
 	{prefix: "If-Match", operations: conditionalOperations},
 	{prefix: "If-None-Match", operations: conditionalOperations, isIgnoredInReads: true},

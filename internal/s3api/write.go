@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"encoding/hex"
 	"net/http"
 	"net/url"
 	"slices"
@@ -144,11 +145,20 @@ func (h *Handler) copyObject(e *exchange) error {
 		return newError(codeInvalidArgument, "x-amz-metadata-directive is %.40q; expected COPY or REPLACE", directive)
 	}
 	editCopy := func(object *names.Object) error {
+		if err := checkSourceConditions(header, object); err != nil {
+			return err
+		}
+		if e.sourceHashText != "" && !strings.EqualFold(e.sourceHashText, hex.EncodeToString(object.Sha256)) {
+			return newError(codeBadDigest, "x-holdfast-sha256 is %.100q, but that of the source is %x", e.sourceHashText, object.Sha256)
+		}
+		hasNewChecksum := algorithm != "" && algorithm != object.Checksum.GetAlgorithm()
 		if directive == "REPLACE" {
 			object.Headers = headers
+		} else if source == e.name && !hasNewChecksum {
+			return newSelfCopyError(source)
 		}
-		if err := checkSourceConditions(header, object); err != nil || algorithm == "" || algorithm == object.Checksum.GetAlgorithm() {
-			return err
+		if !hasNewChecksum {
+			return nil
 		}
 		digest := checksumAlgorithms[algorithm]()
 		err := h.Names.Stream(e.ctx, digest, object)

@@ -14,8 +14,6 @@ import (
 
 const (
 	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-	// maxXMLBytes admits a list of 10,000 parts with checksums, or of 1,000 keys of the greatest length.
-	maxXMLBytes = 4 << 20
 	// keepaliveInterval is well below the read timeout of any client.
 	keepaliveInterval = 5 * time.Second
 )
@@ -88,17 +86,4 @@ func (e *exchange) runWithKeepalive(run func() error) error {
 	})
 	defer stop()
 	return run()
-}
-
-// readXML verifies the request's body and decodes it into value. hasChecksums tells whether x-amz-checksum-* headers
-// describe that body.
-func (e *exchange) readXML(value any, hasChecksums bool) error {
-	data, err := e.readSmallBody(hasChecksums)
-	if err != nil {
-		return err
-	}
-	if err := xml.Unmarshal(data, value); err != nil {
-		return newError(codeMalformedXML, "the body is invalid: %.200s", err.Error())
-	}
-	return nil
 }
