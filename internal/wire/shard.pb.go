@@ -1042,6 +1042,9 @@ type DeleteFileRequest struct {
 	// Required by a delete by hash, from a linearizable lookup. A duplicate of the request can arrive long after the
 	// delete was answered, and must not remove a later upload. It fails with CodeAborted if only reference_version differs.
 	Expected *FileVersion `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	// As in ChangeName. request_key needs catalog version 3.
+	RequestKey []byte      `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Deadline   *LeaderTime `protobuf:"bytes,21,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// In a delete by hash, LookupResponse.pending. The leader aborts that generation unless it is committed soon.
 	Pending       *FileVersion `protobuf:"bytes,60,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1106,6 +1109,20 @@ func (x *DeleteFileRequest) GetExpected() *FileVersion {
 	return nil
 }
 
+func (x *DeleteFileRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *DeleteFileRequest) GetDeadline() *LeaderTime {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 func (x *DeleteFileRequest) GetPending() *FileVersion {
 	if x != nil {
 		return x.Pending
@@ -1116,6 +1133,8 @@ func (x *DeleteFileRequest) GetPending() *FileVersion {
 type DeleteFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// True when another attempt of the request was applied. This one changed nothing.
+	IsRepeated bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	// Set after a delete by hash in a shard that has had a rollback. The file's generations up to this one are deleted
 	// in every volume for which wire.IsVolumeBeforeBound is true, including those that the catalog has no record of.
 	DeleteBound *FileVersion `protobuf:"bytes,60,opt,name=delete_bound,json=deleteBound,proto3" json:"delete_bound,omitempty"`
@@ -1158,6 +1177,13 @@ func (*DeleteFileResponse) Descriptor() ([]byte, []int) {
 func (x *DeleteFileResponse) GetFound() bool {
 	if x != nil {
 		return x.Found
+	}
+	return false
+}
+
+func (x *DeleteFileResponse) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -1706,7 +1732,7 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"b\n" +
+	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"b\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
@@ -1798,15 +1824,20 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"\xce\x01\n" +
+	"\fKIND_CORRUPT\x10\x03\"\xa6\x02\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\fR\treference\x126\n" +
-	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x124\n" +
-	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"\x91\x01\n" +
+	"\bexpected\x18\x04 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x12\x1f\n" +
+	"\vrequest_key\x18\x14 \x01(\fR\n" +
+	"requestKey\x125\n" +
+	"\bdeadline\x18\x15 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x124\n" +
+	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"\xb2\x01\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\x12=\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1f\n" +
+	"\vis_repeated\x18\x14 \x01(\bR\n" +
+	"isRepeated\x12=\n" +
 	"\fdelete_bound\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\vdeleteBound\x12&\n" +
 	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"\xcc\x01\n" +
 	"\x13WatchDeletesRequest\x12\x14\n" +
@@ -1896,7 +1927,8 @@ var file_wire_shard_proto_goTypes = []any{
 	(*ShardRequest)(nil),         // 20: holdfast.wire.ShardRequest
 	(*ShardStatus)(nil),          // 21: holdfast.wire.ShardStatus
 	(*FileEntry)(nil),            // 22: holdfast.wire.FileEntry
-	(*LocatedFile)(nil),          // 23: holdfast.wire.LocatedFile
+	(*LeaderTime)(nil),           // 23: holdfast.wire.LeaderTime
+	(*LocatedFile)(nil),          // 24: holdfast.wire.LocatedFile
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
@@ -1906,15 +1938,16 @@ var file_wire_shard_proto_depIdxs = []int32{
 	13, // 4: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
 	0,  // 5: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
 	5,  // 6: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	5,  // 7: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
-	5,  // 8: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
-	23, // 9: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	19, // 10: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
+	5,  // 8: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
+	5,  // 9: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
+	24, // 10: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
+	19, // 11: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -1922,6 +1955,7 @@ func file_wire_shard_proto_init() {
 	if File_wire_shard_proto != nil {
 		return
 	}
+	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

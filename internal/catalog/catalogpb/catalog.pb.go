@@ -1332,7 +1332,9 @@ type RemoveReference struct {
 	FileId    []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
 	// When set, the command applies only to this version of the file.
-	Expected      *wire.FileVersion `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	Expected *wire.FileVersion `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	// As in holdfast.wire.DeleteFileRequest. It needs catalog version 3.
+	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1384,6 +1386,13 @@ func (x *RemoveReference) GetReference() []byte {
 func (x *RemoveReference) GetExpected() *wire.FileVersion {
 	if x != nil {
 		return x.Expected
+	}
+	return nil
+}
+
+func (x *RemoveReference) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
 	}
 	return nil
 }
@@ -2224,11 +2233,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x80\x01\n" +
+	"generation\"\xa1\x01\n" +
 	"\x0fRemoveReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x126\n" +
-	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\"{\n" +
+	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x12\x1f\n" +
+	"\vrequest_key\x18\x14 \x01(\fR\n" +
+	"requestKey\"{\n" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
