@@ -93,6 +93,9 @@ func TestDiskCacheIsEncryptedAndOutlastsRestartButNotDelete(t *testing.T) {
 		readCount := c.countReads()
 		expectRead(t, g, deleted, ErrNotFound)
 		if !expectRead(t, g, kept, nil) || c.countReads() != readCount {
+			if cache.IsSpaceLow(config.CacheDirectory) {
+				t.Skip("the temporary directory's disk is nearly full, so the cache rightly took nothing")
+			}
 			t.Error("the restarted gateway fetched a cached file")
 		}
 	})

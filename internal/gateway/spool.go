@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 )
 
@@ -17,6 +20,8 @@ const (
 	spoolFilePrefix = "spool-"
 	// spoolBlockBytes is the unit of a spool file's checksums and copies. It divides partBytes.
 	spoolBlockBytes = cache.SegmentBytes
+	// After spoolStallTimeout in one operation, uploads that need the spool are refused until that operation ends.
+	spoolStallTimeout = 20 * time.Second
 )
 
 var errDamagedSpool = errors.New("the spool file is damaged")
@@ -27,6 +32,7 @@ type spool struct {
 	directory string
 	disk      *cache.Disk
 	usedBytes atomic.Int64
+	guard     fsutil.StallGuard
 }
 
 func openSpool(directory string, disk *cache.Disk) (*spool, error) {
@@ -45,7 +51,7 @@ func openSpool(directory string, disk *cache.Disk) (*spool, error) {
 			return nil, fmt.Errorf("clean spool directory: %w", err)
 		}
 	}
-	return &spool{directory: directory, disk: disk}, nil
+	return &spool{directory: directory, disk: disk, guard: fsutil.StallGuard{Timeout: spoolStallTimeout}}, nil
 }
 
 // spoolFile is written once, sequentially, and then read concurrently.
@@ -62,8 +68,11 @@ func (s *spool) createFile(expectedSize int64) (*spoolFile, error) {
 	if err := s.disk.CheckSpace(expectedSize); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrOverloaded, err)
 	}
-	file, err := os.CreateTemp(s.directory, spoolFilePrefix)
-	if err != nil {
+	var file *os.File
+	if err := s.guard.Run(func() (err error) {
+		file, err = os.CreateTemp(s.directory, spoolFilePrefix)
+		return err
+	}); err != nil {
 		return nil, fmt.Errorf("%w: create spool file: %w", ErrOverloaded, err)
 	}
 	return &spoolFile{spool: s, file: file}, nil
@@ -72,7 +81,11 @@ func (s *spool) createFile(expectedSize int64) (*spoolFile, error) {
 func (f *spoolFile) appendBytes(data []byte) error {
 	err := f.spool.disk.ReclaimSpace(int64(len(data)))
 	if err == nil {
-		_, err = f.file.Write(data)
+		// A write that has stalled may later read a reused buffer, but then the file is discarded.
+		err = f.spool.guard.Run(func() error {
+			_, err := f.file.Write(data)
+			return err
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: write spool file: %w", ErrOverloaded, err)
@@ -91,9 +104,16 @@ func (f *spoolFile) appendBytes(data []byte) error {
 
 // readBlocks fills buffer with whole, verified blocks that start at offset.
 func (f *spoolFile) readBlocks(buffer []byte, offset int64) error {
-	if _, err := f.file.ReadAt(buffer, offset); err != nil {
+	// A read that has stalled must not write to the caller's buffer later.
+	blocks, firstOffset := bufferpool.Get(len(buffer)), offset
+	if err := f.spool.guard.Run(func() error {
+		_, err := f.file.ReadAt(blocks, firstOffset)
+		return err
+	}); err != nil {
 		return fmt.Errorf("%w: read at offset %d: %v", errDamagedSpool, offset, err)
 	}
+	copy(buffer, blocks)
+	bufferpool.Put(blocks)
 	for block := range slices.Chunk(buffer, spoolBlockBytes) {
 		if crc32.Checksum(block, castagnoliTable) != f.checksums[offset/spoolBlockBytes] {
 			return fmt.Errorf("%w: the block at offset %d failed its checksum", errDamagedSpool, offset)
@@ -105,7 +125,9 @@ func (f *spoolFile) readBlocks(buffer []byte, offset int64) error {
 
 func (f *spoolFile) remove() {
 	// The data is temporary, and the next start removes a file that remains.
-	_ = f.file.Close()
-	_ = os.Remove(f.file.Name())
+	removeFile := func() error { return errors.Join(f.file.Close(), os.Remove(f.file.Name())) }
+	if errors.Is(f.spool.guard.Run(removeFile), fsutil.ErrStalled) {
+		go removeFile() //nolint:errcheck // It ends with the stall.
+	}
 	f.spool.usedBytes.Add(-f.size)
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 const (
@@ -42,7 +44,7 @@ type Disk struct {
 // OpenDisk returns a cache in directory. It is empty until Run has listed the directory.
 func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	d := &Disk{
-		files: segmentFiles{directory: directory, processID: rand.Uint32()},
+		files: segmentFiles{directory: directory, processID: rand.Uint32(), guard: fsutil.StallGuard{Timeout: stallTimeout}},
 		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers},
 		pins: admission.Budget{Limit: maxConcurrentPins},
 		index: index{
@@ -53,19 +55,26 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	return d, d.files.createDirectory()
 }
 
-// editIndex calls edit with the index locked, and then removes the files that it gave up.
+// editIndex calls edit with the index locked, and then removes the files that it gave up. Those of a stalled disk
+// wait for a later call, by when any late write of them has ended.
 func (d *Disk) editIndex(edit func(*index)) {
+	var garbage []*entry
 	d.mutex.Lock()
-	edit(&d.index)
-	garbage := d.index.garbage
-	d.index.garbage = nil
+	if edit(&d.index); !d.files.guard.IsStalled() {
+		garbage, d.index.garbage = d.index.garbage, nil
+	}
 	d.mutex.Unlock()
-	for _, e := range garbage {
-		d.files.removeFile(e.key, e.serial)
+	for position, e := range garbage {
+		if !d.files.removeFile(e.key, e.serial) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.index.garbage = append(d.index.garbage, garbage[position:]...)
+			return
+		}
 	}
 }
 
-// Run adopts the files of earlier processes, and then ends retentions until done is closed.
+// Run adopts the files of earlier processes, and then ends retentions and keeps space free until done is closed.
 func (d *Disk) Run(done <-chan struct{}) {
 	d.files.scanDirectory(done, func(key Key, serial uint64, sealedBytes int64) {
 		d.editIndex(func(x *index) {
@@ -88,10 +97,31 @@ func (d *Disk) Run(done <-chan struct{}) {
 		select {
 		case now := <-ticker.C:
 			d.editIndex(func(x *index) { x.expireRetentions(now) })
+			d.relieveShortage(math.MaxInt64)
 		case <-done:
 			return
 		}
 	}
+}
+
+// relieveShortage reports whether the disk's space is low, and then removes as many bytes of parts and cached segments
+// as it lacks, but stops after maxBytes.
+func (d *Disk) relieveShortage(maxBytes int64) bool {
+	shortageBytes := d.files.getSpace().getShortageBytes()
+	if shortageBytes <= 0 || d.files.guard.IsStalled() {
+		return shortageBytes > 0
+	}
+	d.editIndex(func(x *index) {
+		for limit := x.totalBytes - min(shortageBytes, maxBytes); x.totalBytes > limit && x.partRetentions.Len()+len(x.cached) > 0; {
+			if x.partRetentions.Len() > 0 {
+				x.expireOldestRetention(&x.partRetentions)
+			} else {
+				victim, _ := x.selectVictim()
+				x.evictEntry(victim)
+			}
+		}
+	})
+	return true
 }
 
 // HasCapacity reports whether the disk caches anything.
@@ -132,17 +162,12 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 		return
 	}
 	defer d.offers.Release(1)
+	if d.files.guard.IsStalled() || d.relieveShortage(1) {
+		return
+	}
 	var pin Pin
-	isSpaceLow := d.files.getSpace().isLow()
 	d.editIndex(func(x *index) {
-		sealedBytes := crypt.ComputeSealedSize(int64(len(plain)))
-		switch {
-		case isSpaceLow && x.partRetentions.Len() > 0:
-			x.expireOldestRetention(&x.partRetentions)
-		case isSpaceLow && len(x.cached) > 0:
-			victim, _ := x.selectVictim()
-			x.evictEntry(victim)
-		case !isSpaceLow && x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost):
+		if sealedBytes := crypt.ComputeSealedSize(int64(len(plain))); x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost) {
 			pin = Pin{d, x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
 			x.pinEntry(pin.entry)
 			x.cacheEntry(pin.entry)
@@ -161,6 +186,9 @@ type Pin struct {
 
 // Pin stores a segment, whose whole plaintext is plain, until the result is released.
 func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) (Pin, error) {
+	if d.files.guard.IsStalled() {
+		return Pin{}, fsutil.ErrStalled
+	}
 	if !d.pins.TryAcquire(1) {
 		return Pin{}, fmt.Errorf("the gateway's disk has %d unfinished writes", maxConcurrentPins)
 	}
@@ -176,6 +204,7 @@ func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32
 	if isWritten {
 		return pin, nil
 	}
+	d.relieveShortage(int64(len(plain)))
 	if err := d.ReclaimSpace(int64(len(plain))); err != nil {
 		pin.discard()
 		return Pin{}, err
@@ -186,7 +215,6 @@ func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32
 // writeFile releases the pin if it fails.
 func (p Pin) writeFile(cipher *crypt.FileCipher, plain []byte) error {
 	sealed := cipher.Seal(bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))[:0], plain, p.entry.key.Index*SegmentChunks)
-	defer bufferpool.Put(sealed)
 	if err := p.disk.files.writeFile(p.entry.key, p.entry.serial, sealed); err != nil {
 		p.disk.errorCount.Add(1)
 		p.discard()
@@ -203,15 +231,18 @@ func (p Pin) discard() {
 	})
 }
 
-// Read returns the segment, or nil if its file is damaged.
+// Read returns the segment, or nil if its file is damaged or the disk has stalled.
 func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
 	first, fileSize := p.entry.key.Index*SegmentChunks, cipher.GetFileSize()
 	chunks := crypt.ChunkRange{First: first, End: first + 1}.ExtendTo(SegmentChunks, fileSize)
-	sealed, plain := bufferpool.Get(int(chunks.GetSealedLength(fileSize))), bufferpool.Get(int(chunks.GetPlainLength(fileSize)))
-	defer bufferpool.Put(sealed)
-	err := p.disk.files.readFile(p.entry.key, p.entry.serial, sealed)
+	sealed, err := p.disk.files.readFile(p.entry.key, p.entry.serial, chunks.GetSealedLength(fileSize))
+	if errors.Is(err, fsutil.ErrStalled) {
+		return nil
+	}
+	var plain []byte
 	if err == nil {
-		plain, err = cipher.Open(plain[:0], sealed, first)
+		defer bufferpool.Put(sealed)
+		plain, err = cipher.Open(bufferpool.Get(int(chunks.GetPlainLength(fileSize)))[:0], sealed, first)
 	}
 	if err != nil {
 		p.disk.errorCount.Add(1)

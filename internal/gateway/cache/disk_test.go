@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -171,4 +172,35 @@ func TestRetainedPartEndsWithDeleteExpiryOrLowSpace(t *testing.T) {
 			t.Errorf("%s: %d bytes remain", name, disk.GetTransferBytes())
 		}
 	}
+}
+
+func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := openTestDisk(t, 100*diskBlockBytes)
+		setShortage := func(blockCount int64) {
+			disk.files.space.Store(&diskSpace{1<<20 - blockCount*diskBlockBytes, lowSpaceDivisor << 20, time.Now().Add(time.Hour)})
+		}
+		transferSegments := func(first, count int) {
+			for number := range count {
+				key := makeKey(first+number, 0)
+				pin, err := disk.Pin(key, crypt.Key{}.NewFileCipher(key.ID, 1), []byte{1}, 1)
+				testutil.RequireNoError(t, err)
+				pin.Release(false)
+			}
+		}
+		requireCached := func(blockCount int64) {
+			t.Helper()
+			if cachedBytes := disk.GetCachedBytes(); cachedBytes != blockCount*diskBlockBytes {
+				t.Fatalf("%d blocks are cached; expected %d", cachedBytes/diskBlockBytes, blockCount)
+			}
+		}
+		setShortage(0)
+		transferSegments(0, 10)
+		setShortage(4)
+		transferSegments(10, 10)
+		requireCached(10)
+		go disk.Run(t.Context().Done())
+		time.Sleep(RetentionTime/8 + time.Second)
+		requireCached(6)
+	})
 }

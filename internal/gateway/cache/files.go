@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
@@ -24,6 +26,8 @@ const (
 	reservedDivisor  = 100
 	maxReservedBytes = 1 << 30
 	spaceLifetime    = 50 * time.Millisecond
+	// After stallTimeout in one operation, responses do without the disk until that operation ends.
+	stallTimeout = 5 * time.Second
 
 	nameBytes = len(crypt.FileID{}) + 8 + 8
 )
@@ -36,6 +40,8 @@ type segmentFiles struct {
 	processID   uint32
 	serialCount atomic.Uint32
 	space       atomic.Pointer[diskSpace]
+	// guard runs every operation that a request can wait for.
+	guard fsutil.StallGuard
 }
 
 func (f *segmentFiles) createDirectory() error {
@@ -67,32 +73,44 @@ func (f *segmentFiles) getPath(key Key, serial uint64) string {
 	return filepath.Join(f.directory, name[len(name)-2:], name)
 }
 
-// writeFile does not truncate, because a concurrent writer of the file writes the same bytes.
+// writeFile does not truncate, because a concurrent writer of the file writes the same bytes. It takes over sealed,
+// which is from bufferpool.
 func (f *segmentFiles) writeFile(key Key, serial uint64, sealed []byte) error {
-	path := f.getPath(key, serial)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
-		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(sealed)
-	return errors.Join(err, file.Close())
+	return f.guard.Run(func() error {
+		defer bufferpool.Put(sealed)
+		path := f.getPath(key, serial)
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(sealed)
+		return errors.Join(err, file.Close())
+	})
 }
 
-func (f *segmentFiles) readFile(key Key, serial uint64, sealed []byte) error {
-	file, err := os.Open(f.getPath(key, serial))
-	if err != nil {
+// readFile returns length bytes from bufferpool.
+func (f *segmentFiles) readFile(key Key, serial uint64, length int64) ([]byte, error) {
+	sealed := bufferpool.Get(int(length))
+	if err := f.guard.Run(func() error {
+		file, err := os.Open(f.getPath(key, serial))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.ReadFull(file, sealed)
 		return err
+	}); err != nil {
+		return nil, err
 	}
-	defer file.Close()
-	_, err = io.ReadFull(file, sealed)
-	return err
+	return sealed, nil
 }
 
-func (f *segmentFiles) removeFile(key Key, serial uint64) {
-	_ = os.Remove(f.getPath(key, serial)) // The next process adopts or removes a file that remains.
+// removeFile returns false if the disk has stalled. The next process adopts or removes a file that remains otherwise.
+func (f *segmentFiles) removeFile(key Key, serial uint64) bool {
+	return !errors.Is(f.guard.Run(func() error { return os.Remove(f.getPath(key, serial)) }), fsutil.ErrStalled)
 }
 
 // scanDirectory passes the segments of earlier processes to adopt, until done is closed. It leaves other files alone.
@@ -117,23 +135,38 @@ type diskSpace struct {
 	measuredAt            time.Time
 }
 
-func (s *diskSpace) isLow() bool {
-	return s.freeBytes < min(s.totalBytes/lowSpaceDivisor, maxLowSpaceBytes)
+// getShortageBytes is positive while the space is low.
+func (s *diskSpace) getShortageBytes() int64 {
+	return min(s.totalBytes/lowSpaceDivisor, maxLowSpaceBytes) - s.freeBytes
 }
+
+func (s *diskSpace) isLow() bool { return s.getShortageBytes() > 0 }
 
 func (s *diskSpace) getUsableBytes() int64 {
 	return s.freeBytes - min(s.totalBytes/reservedDivisor, maxReservedBytes)
 }
 
-// getSpace reports no free space for a disk that cannot be measured.
+// getSpace reports no free space for a disk that cannot be measured, and the last measurement for a stalled one.
 func (f *segmentFiles) getSpace() *diskSpace {
 	space := f.space.Load()
 	if space == nil || time.Since(space.measuredAt) > spaceLifetime {
-		space = &diskSpace{measuredAt: time.Now()}
-		if f.createDirectory() == nil {
-			space.freeBytes, space.totalBytes, _ = fsutil.GetDiskSpace(f.directory)
+		measured := &diskSpace{measuredAt: time.Now()}
+		if errors.Is(f.guard.Run(func() (err error) {
+			if err = f.createDirectory(); err == nil {
+				measured.freeBytes, measured.totalBytes, err = fsutil.GetDiskSpace(f.directory)
+			}
+			return err
+		}), fsutil.ErrStalled) {
+			return cmp.Or(space, &diskSpace{})
 		}
+		space = measured
 		f.space.Store(space)
 	}
 	return space
+}
+
+// IsSpaceLow reports whether the disk of directory has too little free space for a cache to grow.
+func IsSpaceLow(directory string) bool {
+	files := segmentFiles{directory: directory, guard: fsutil.StallGuard{Timeout: stallTimeout}}
+	return files.getSpace().isLow()
 }

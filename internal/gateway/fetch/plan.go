@@ -62,7 +62,7 @@ func (t *transfer) refreshHolders(now time.Time) {
 }
 
 func (h *holder) isUsable(now time.Time) bool {
-	return !h.isStalled && h.failureCount < maxHolderAttempts && (h.failureCount == 0 || now.Sub(h.failedAt) >= holderRetryInterval)
+	return !h.isStalled && (h.failureCount < maxHolderAttempts || h.hasExtraAttempt && !h.isExcluded) && (h.failureCount == 0 || now.Sub(h.failedAt) >= holderRetryInterval)
 }
 
 func (h *holder) hasRequested(chunkIndex int64) bool {
@@ -128,15 +128,26 @@ func (t *transfer) planRequests(now time.Time) bool {
 	} else {
 		t.hedgeLateChunks(now)
 	}
+	isWaiting := false
 	for index := range t.holders {
 		h := &t.holders[index]
 		// A failure would waste the earlier chunks, so the range waits for a holder that may be reconnecting.
 		awaitsRetry := (t.hasBegun || t.IsContinuation) && h.failureCount < maxHolderAttempts && now.Sub(h.failedAt) < holderRetryInterval
 		if len(h.requests) > 0 && !h.isExpired || awaitsRetry {
-			return true
+			// Extra attempts do not renew each other, so a transfer without progress ends.
+			if isWaiting = true; h.failureCount < maxHolderAttempts {
+				t.grantExtraAttempts()
+				break
+			}
 		}
 	}
-	return false
+	return isWaiting
+}
+
+func (t *transfer) grantExtraAttempts() {
+	for index := range t.holders {
+		t.holders[index].hasExtraAttempt = true
+	}
 }
 
 func (t *transfer) countCovers() {

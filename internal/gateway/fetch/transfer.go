@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// While a transfer waits for stalled holders, it asks those that were unreachable or overloaded again.
+	// A holder that was unreachable or overloaded is asked again after holderRetryInterval. A transfer waits for it for
+	// maxHolderAttempts, and asks it beyond those for as long as it waits for another.
 	holderRetryInterval = 800 * time.Millisecond
 	maxHolderAttempts   = 3
 	// Each successor restarts the holders' timeouts, so a transfer stays at its location after maxSuccessors.
@@ -74,6 +75,8 @@ type holder struct {
 	requests     []*request
 	failureCount int
 	failedAt     time.Time
+	// isExcluded follows an error that a retry would repeat. hasExtraAttempt permits a request after maxHolderAttempts.
+	isExcluded, hasExtraAttempt bool
 	// hasRefusedRange limits requests to single chunks: a peer refuses a whole range for one damaged chunk.
 	hasRefusedRange bool
 
@@ -288,9 +291,9 @@ func (t *transfer) recordFailure(now time.Time, r *request, err error) {
 		chunk := t.getChunk(r.chunks.First)
 		chunk.failedHolders = append(chunk.failedHolders, h)
 	case code != link.CodeUnavailable && code != link.CodeOverloaded:
-		h.failureCount = maxHolderAttempts
+		h.failureCount, h.isExcluded = maxHolderAttempts, true
 	case r.read.StartedAt.After(h.failedAt):
-		h.failureCount, h.failedAt = h.failureCount+1, now
+		h.failureCount, h.failedAt, h.hasExtraAttempt = h.failureCount+1, now, false
 	}
 	if bit := uint64(1) << h.index; IsDamaged(err) && t.File.DamagedHolders.Or(bit)&bit == 0 && t.File.IsFromCatalog && h.index < t.File.RecordedCount {
 		t.ReportDamage(t.File, h.peer.ID, err)

@@ -76,11 +76,12 @@ func (c *Content) build(ctx context.Context) (err error) {
 	}
 	chunks := crypt.CoverBytes(c.Offset, c.Length)
 	// A slow client keeps buffers alive after their eviction. One chunk is no more than its connection costs anyway.
-	if size := chunks.ExtendTo(cache.SegmentChunks, c.FileSize).GetPlainLength(c.FileSize); size > crypt.ChunkSize {
-		if c.Length > MaxBufferedBytes || !c.reader.ResponseMemory.TryAcquire(size) {
-			return c.buildOnDisk(ctx)
+	size := chunks.ExtendTo(cache.SegmentChunks, c.FileSize).GetPlainLength(c.FileSize)
+	if size > crypt.ChunkSize && (c.Length > MaxBufferedBytes || !c.tryAcquireResponseMemory(size)) {
+		if c.IsForwarded {
+			return fmt.Errorf("%w: no response memory is free for %d bytes", fetch.ErrOverloaded, size)
 		}
-		c.reservedBytes = size
+		return c.buildOnDisk(ctx)
 	}
 	if c.IsPlayer {
 		err = c.loadForPlayer(ctx)

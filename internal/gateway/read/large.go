@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -20,27 +22,18 @@ const (
 )
 
 const (
-	// Downloads and read-ahead leave a sixteenth of the response memory to other responses.
-	photoMemoryDivisor = 16
 	// A segment that the disk damaged after the header was sent is requested every reloadInterval, for reloadTimeout.
 	reloadInterval = 500 * time.Millisecond
 	reloadTimeout  = 20 * time.Second
 )
 
-func (r *Reader) getTransferMemoryLimit() int64 {
-	return r.ResponseMemory.Limit - r.ResponseMemory.Limit/photoMemoryDivisor
-}
-
-// tryAcquireTransferMemory reserves size bytes of ResponseMemory for a download or for read-ahead.
-func (r *Reader) tryAcquireTransferMemory(size int64) bool {
-	return r.ResponseMemory.GetUsed()+size <= r.getTransferMemoryLimit() && r.ResponseMemory.TryAcquire(size)
-}
-
 // part is a load in a response's window.
 type part struct {
-	done          chan struct{}
-	pieces        []piece
-	err           error
+	done   chan struct{}
+	pieces []piece
+	err    error
+	// reservedBytes were taken from pool.
+	pool          *semaphore.Weighted
 	reservedBytes int64
 }
 
@@ -61,11 +54,13 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 	for window := []*part(nil); len(window) > 0 || err == nil && rest.First < rest.End; {
 		if next := rest.GetPrefix(partChunks); err == nil && rest.First < rest.End && len(window) < windowPartCount {
 			// Only a response that holds no window memory waits for it, so responses cannot deadlock.
-			if size := next.GetPlainLength(c.FileSize); r.windowMemory.TryAcquire(size) || len(window) == 0 && r.windowMemory.Acquire(ctx, size) == nil {
-				rest.First, window = next.End, append(window, c.startPart(ctx, next))
+			pool, err := c.acquireWindowMemory(ctx, next.GetPlainLength(c.FileSize), len(window) == 0)
+			if err != nil {
+				return err
+			}
+			if pool != nil {
+				rest.First, window = next.End, append(window, c.startPart(ctx, next, pool))
 				continue
-			} else if len(window) == 0 {
-				return fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
 			}
 		}
 		oldest := window[0]
@@ -79,7 +74,7 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 			}
 			err = cmp.Or(err, c.keepPiece(p))
 		}
-		if r.windowMemory.Release(oldest.reservedBytes); err != nil {
+		if oldest.pool.Release(oldest.reservedBytes); err != nil {
 			cancel()
 		}
 	}
@@ -108,8 +103,8 @@ func (c *Content) checkSpace(chunks crypt.ChunkRange) error {
 }
 
 // startPart takes over the window memory of chunks. Each part is due when a download at the slowest timely rate needs it.
-func (c *Content) startPart(ctx context.Context, chunks crypt.ChunkRange) *part {
-	p := &part{done: make(chan struct{}), reservedBytes: chunks.GetPlainLength(c.FileSize)}
+func (c *Content) startPart(ctx context.Context, chunks crypt.ChunkRange, pool *semaphore.Weighted) *part {
+	p := &part{done: make(chan struct{}), pool: pool, reservedBytes: chunks.GetPlainLength(c.FileSize)}
 	loader := &Content{Request: c.Request, FileSize: c.FileSize, reader: c.reader, file: c.file}
 	laterBytes := max(c.Offset+c.Length-chunks.End*crypt.ChunkSize, 0)
 	loader.Deadline = c.Deadline.Add(deadlineBase - c.reader.ComputeDeadline(laterBytes))
@@ -134,8 +129,7 @@ func (c *Content) keepPiece(p piece) error {
 		switch {
 		case err == nil:
 			c.pieces = append(c.pieces, piece{chunks: segment, pin: pin})
-		case c.reader.tryAcquireTransferMemory(cache.SegmentBytes):
-			c.reservedBytes += cache.SegmentBytes
+		case c.tryAcquireResponseMemory(cache.SegmentBytes):
 			c.pieces = append(c.pieces, piece{chunks: segment, buffer: copySegment(p.buffer, segment)})
 		default:
 			return fmt.Errorf("%w: store a response of %d bytes: %w", fetch.ErrOverloaded, c.Length, err)

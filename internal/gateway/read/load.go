@@ -126,8 +126,8 @@ func (r *Reader) joinFlights(file *File, request *Request, pieces []piece, isOwn
 		}
 		key.chunks = p.chunks
 		f := r.flights.entries[key]
-		// A job whose last reader has left is being cancelled.
-		if f == nil || !f.isDone && f.job.readerCount == 0 {
+		// A job is cancelled under the mutex when its last reader leaves. Its finished flights can still be shared.
+		if f == nil || !f.isDone && f.job.ctx.Err() != nil {
 			if created == nil {
 				created = r.newJob(file, request, isOwned, isReadAhead)
 			}

@@ -24,9 +24,6 @@ import (
 const (
 	// MaxBufferedBytes is the length of the longest response that is kept in memory while the disk works.
 	MaxBufferedBytes = 8 << 20
-	// Responses that do not fit in responseMemoryBytes go to the disk, through windows that wait for windowMemoryBytes.
-	responseMemoryBytes = 512 << 20
-	windowMemoryBytes   = 512 << 20
 
 	deadlineBase    = time.Second
 	deadlinePerByte = 2 * time.Microsecond
@@ -84,16 +81,17 @@ type Reader struct {
 	Config
 	// ResponseMemory bounds the bytes that wait in memory for clients.
 	ResponseMemory admission.Budget
-	windowMemory   *semaphore.Weighted
-	flights        flightTable
-	popularity     popularityTable
+	// WindowMemory bounds the bytes on their way to the disk.
+	WindowMemory, photoWindowMemory *semaphore.Weighted
+	flights                         flightTable
+	popularity                      popularityTable
 }
 
 // NewReader returns a Reader.
 func NewReader(config Config) *Reader {
 	return &Reader{
-		Config: config, ResponseMemory: admission.Budget{Limit: responseMemoryBytes}, windowMemory: semaphore.NewWeighted(windowMemoryBytes),
-		flights: flightTable{entries: map[flightKey]*flight{}},
+		Config: config, ResponseMemory: admission.Budget{Limit: responseMemoryBytes}, WindowMemory: semaphore.NewWeighted(windowMemoryBytes),
+		photoWindowMemory: semaphore.NewWeighted(photoWindowMemoryBytes), flights: flightTable{entries: map[flightKey]*flight{}},
 	}
 }
 
