@@ -149,6 +149,7 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if a.kind == operationRoutedRead && len(a.listUsableAlternatives()) > 0 {
 		request.Header.Set(owner.RoutedHeader, "1")
 	}
+	setIdempotencyKey(request)
 	if prepare != nil {
 		prepare(request)
 	}

@@ -5,7 +5,7 @@
 //
 // A Client reads each block of a file from the gateway that owns it, and spreads other requests over its gateways. It
 // retries on the next gateway after a connection failure, a 5xx response, or a gateway that is slow or stops answering.
-// Every operation is idempotent, but a retried overwrite or delete can undo another client's concurrent write of that name.
+// The attempts of one change share an idempotency key, so one that arrives late does not undo a later change.
 //
 // A Client is safe for concurrent use.
 package client
@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -106,7 +105,7 @@ func New(options Options) (*Client, error) {
 	if options.HTTPClient == nil {
 		options.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
-			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:           dialWithoutLinger,
 			TLSHandshakeTimeout:   dialTimeout,
 			ExpectContinueTimeout: time.Second,
 			MaxIdleConnsPerHost:   maxIdleConnections,
@@ -128,7 +127,7 @@ func (c *Client) Close() {
 }
 
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
-	return c.retryInOrder(ctx, c.rotateGateways(), operationWrite, operation)
+	return c.retryInOrder(withIdempotencyKey(ctx), c.rotateGateways(), operationWrite, operation)
 }
 
 func (c *Client) retryRead(ctx context.Context, operation func(*attempt) error) error {

@@ -100,6 +100,7 @@ func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, 
 	if err != nil {
 		return Object{}, err
 	}
+	ctx = withIdempotencyKey(ctx)
 	if size >= minAttachBytes && !options.AlwaysSend {
 		// One attempt is enough: after any failure, the upload succeeds or reports the cause.
 		first := &attempt{client: c, gateway: c.rotateGateways()[0]}
@@ -178,7 +179,8 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, received io.
 	return err
 }
 
-// ConfirmObject is Confirm for an object's content. It also works with a credential that is limited to buckets.
+// ConfirmObject is Confirm for an object's name and content: true promises what PutObject does. It also works
+// with a credential that is limited to buckets.
 func (c *Client) ConfirmObject(ctx context.Context, object Object) (bool, error) {
 	return c.Confirm(object.attachToContext(ctx), object.SHA256)
 }

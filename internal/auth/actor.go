@@ -1,15 +1,19 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
+	"time"
 )
 
 // Actor is the client that requests a change. The change's context carries it, so that the name store can enforce the
 // credential's limits for every endpoint, and attribute deletes.
 type Actor struct {
 	*Credential
+	// IdempotencyKey is the value that all attempts of the request share, or empty if the client sent none.
+	IdempotencyKey     string
 	address, requestID string
 }
 
@@ -17,7 +21,9 @@ type actorKey struct{}
 
 // NewActorContext returns request's context with an Actor.
 func NewActorContext(request *http.Request, credential *Credential, requestID string) context.Context {
-	return context.WithValue(request.Context(), actorKey{}, &Actor{credential, request.RemoteAddr, requestID})
+	// The AWS SDKs send the second header with every call, and keep its value for their retries.
+	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
+	return context.WithValue(request.Context(), actorKey{}, &Actor{credential, key, request.RemoteAddr, requestID})
 }
 
 // GetActor returns nil for a read, and for the gateway's own work.
@@ -29,9 +35,21 @@ func GetActor(ctx context.Context) *Actor {
 // LogChange writes the audit record of a change, unless a is nil. err is not nil if the change may have taken effect,
 // but is not confirmed. subject has the log attributes that identify the changed data.
 func (a *Actor) LogChange(logger *slog.Logger, action string, err error, subject ...any) {
+	a.writeRecord(logger, "audit", action, append(subject, "confirmed", err == nil))
+}
+
+// LogIntent precedes a command that may need LogChange, so that a crash between the two leaves a record.
+func (a *Actor) LogIntent(logger *slog.Logger, action string, subject ...any) {
+	a.writeRecord(logger, "intent", action, subject)
+}
+
+// writeRecord ignores the logger's level.
+func (a *Actor) writeRecord(logger *slog.Logger, message, action string, attributes []any) {
 	if a != nil {
-		attributes := append([]any{"action", action}, subject...)
-		logger.Info("audit", append(attributes, "confirmed", err == nil,
-			"credential", a.Name, "access_key", a.AccessKey, "client", a.address, "request_id", a.requestID)...)
+		record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+		record.Add("action", action)
+		record.Add(attributes...)
+		record.Add("credential", a.Name, "access_key", a.AccessKey, "client", a.address, "request_id", a.requestID)
+		_ = logger.Handler().Handle(context.Background(), record) // A failed write has no other log to go to.
 	}
 }

@@ -33,7 +33,7 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 	result := &wire.NameResult{}
 	switch command := command.GetCommand().(type) {
 	case *wire.NameCommand_SetBucket:
-		result = t.setBucket(command.SetBucket)
+		result = t.setBucketOnce(command.SetBucket)
 	case *wire.NameCommand_ChangeName:
 		if err := validateChange(command.ChangeName); err != nil {
 			return Result{Err: err}
@@ -54,6 +54,11 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		result.References = t.abortReferences(command.AbortReferences)
 	case *wire.NameCommand_SettleReferences:
 		t.settleReferences(command.SettleReferences)
+	case *wire.NameCommand_CancelChange:
+		if size := len(command.CancelChange.Reference); size != wire.ReferenceSize {
+			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", size, wire.ReferenceSize)
+		}
+		result = t.cancelChange(command.CancelChange)
 	default:
 		return reject(link.CodeInvalid, "the name command has an unknown type")
 	}
@@ -75,32 +80,10 @@ func validateChange(change *wire.ChangeName) error {
 	return nil
 }
 
-func (t *shardTransaction) readBucket(bucket string) *wire.BucketRecord {
-	record := &wire.BucketRecord{}
-	t.read(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
-	return record
-}
-
 func (t *shardTransaction) scanNames(prefix []byte, limit uint32) *wire.ScanNamesResponse {
 	page, err := ScanNames(t.batch, &wire.ScanNamesRequest{Prefix: prefix, Limit: limit})
 	t.fail(err)
 	return page
-}
-
-func (t *shardTransaction) setBucket(command *wire.SetBucket) *wire.NameResult {
-	current := t.readBucket(command.Bucket)
-	if command.Record.GetVersion() <= current.Version {
-		return &wire.NameResult{Bucket: current}
-	}
-	if command.Record.State != wire.BucketRecord_STATE_ACTIVE {
-		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_UPLOADS} {
-			if len(t.scanNames(wire.MakeNameKey(table, command.Bucket, ""), 1).Keys) > 0 {
-				return &wire.NameResult{Status: wire.NameResult_STATUS_BUCKET_NOT_EMPTY, Bucket: current}
-			}
-		}
-	}
-	t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, command.Bucket), command.Record)
-	return &wire.NameResult{Bucket: command.Record}
 }
 
 func (t *shardTransaction) readAbortTime() int64 {
@@ -109,28 +92,70 @@ func (t *shardTransaction) readAbortTime() int64 {
 	return abortTime.Value
 }
 
+func makeObjectKey(change *wire.ChangeName) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+}
+
+func makeUploadKey(change *wire.ChangeName) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, change.Bucket, change.Key, change.UploadId)
+}
+
+// isFinal reports whether no later attempt of a change can alter its result.
+func isFinal(result *wire.NameResult) bool {
+	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN
+}
+
 // changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
 func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameResult {
 	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, change.OperationId)
-	switch {
-	case wire.GetReferenceTime(change.OperationId) < t.readAbortTime():
-		result.Status = wire.NameResult_STATUS_EXPIRED
-	case t.read(outcomeKey, result) && (result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE || change.Attempt <= result.RefusedAttempt):
+	if wire.GetReferenceTime(change.OperationId) < t.readAbortTime() {
+		return &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED}
+	}
+	if t.read(outcomeKey, result) && (isFinal(result) || change.Attempt <= result.RefusedAttempt) {
+		return result
+	}
+	log := t.openChangeLog(change.FenceSequence != nil)
+	log.numberChange(result)
+	switch first := log.findRequest(change.RequestKey); {
+	case first != nil:
+		result = first
+		t.releaseReference(change.Object, result)
 	case t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
 		// The gateway may update this shard's copy of the bucket and send the next attempt.
 		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_BUCKET_INACTIVE, change.Attempt
-		t.write(outcomeKey, result)
+	case log.isOvertaken(change):
+		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_OVERTAKEN, change.Attempt
 	default:
-		if result.Status = t.changeName(change, result); result.Status != wire.NameResult_STATUS_OK {
+		if result.Status = t.changeName(change, log, result); result.Status != wire.NameResult_STATUS_OK {
 			t.releaseReference(change.Object, result)
 		}
+		// A request may follow a refused put with another one, but sends one delete.
+		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
+			log.recordRequest(change.RequestKey, result)
+		}
+	}
+	t.write(outcomeKey, result)
+	return result
+}
+
+// cancelChange gives a change its final result, and releases its reference unless a name has taken that.
+func (t *shardTransaction) cancelChange(entry *wire.FileReference) *wire.NameResult {
+	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, entry.Reference)
+	if t.read(outcomeKey, result) && isFinal(result) {
+		return result
+	}
+	result = &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED}
+	if len(entry.FileId) > 0 && !t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+		t.releaseReference(&wire.ObjectRecord{FileId: entry.FileId, Reference: entry.Reference}, result)
+	}
+	if wire.GetReferenceTime(entry.Reference) >= t.readAbortTime() {
 		t.write(outcomeKey, result)
 	}
 	return result
 }
 
-func (t *shardTransaction) changeName(change *wire.ChangeName, result *wire.NameResult) wire.NameResult_Status {
-	upload, uploadKey := &wire.MultipartRecord{}, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, change.Bucket, change.Key, change.UploadId)
+func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+	upload, uploadKey := &wire.MultipartRecord{}, makeUploadKey(change)
 	if change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD {
 		t.write(uploadKey, change.Upload)
 		return wire.NameResult_STATUS_OK
@@ -141,21 +166,23 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, result *wire.Name
 		return wire.NameResult_STATUS_NO_UPLOAD
 	}
 	if change.Kind == wire.ChangeName_KIND_PUT_PART {
-		upload.ModifiedMs = change.Object.ModifiedMs
-		t.write(uploadKey, upload)
-		partKey := wire.MakePartKey(change.UploadId, change.PartNumber)
-		t.replaceObject(partKey, t.readObject(partKey), change.Object, result)
-		return wire.NameResult_STATUS_OK
+		if change.FenceSequence == nil {
+			change.Condition = nil // Earlier releases ignore it.
+		}
+		status := t.changeVersion(wire.MakePartKey(change.UploadId, change.PartNumber), change, log, result)
+		if status == wire.NameResult_STATUS_OK {
+			upload.ModifiedMs = change.Object.ModifiedMs
+			if change.Condition.GetIsEqual() {
+				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
+			}
+			t.write(uploadKey, upload)
+			log.recordChange(uploadKey, result, nil)
+		}
+		return status
 	}
 	if isObjectChange {
-		objectKey := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
-		current := t.readObject(objectKey)
-		if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
+		if status := t.changeVersion(makeObjectKey(change), change, log, result); status != wire.NameResult_STATUS_OK {
 			return status
-		}
-		t.replaceObject(objectKey, current, change.Object, result)
-		if change.Object == nil && current != nil {
-			result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
 		}
 	}
 	if hasUpload {
@@ -163,6 +190,44 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, result *wire.Name
 		t.removeParts(change.UploadId, result)
 	}
 	return wire.NameResult_STATUS_OK
+}
+
+// changeVersion replaces or deletes the object or part at key, if the change's condition holds.
+func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+	current, next := t.readObject(key), change.Object
+	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
+		return status
+	}
+	replaced := current
+	if change.Condition.GetIsEqual() {
+		if !isSameVersion(current, next) {
+			return wire.NameResult_STATUS_CONDITION_FAILED
+		}
+		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
+	}
+	log.recordChange(key, result, replaced)
+	if change.FenceSequence != nil {
+		if next != nil && !change.Condition.GetIsEqual() {
+			log.stampVersion(key, next)
+		}
+		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
+	}
+	t.replaceObject(key, current, next, result)
+	if next == nil && current != nil {
+		result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// isSameVersion implements wire.NameCondition.IsEqual. Either object may be nil.
+func isSameVersion(current, next *wire.ObjectRecord) bool {
+	if current == nil || next == nil {
+		return false
+	}
+	expected := proto.CloneOf(current)
+	expected.Reference, expected.EarlierModifiedMs = next.Reference, next.EarlierModifiedMs
+	expected.UploadId, expected.CompletionDigest = next.UploadId, next.CompletionDigest
+	return proto.Equal(expected, next)
 }
 
 func checkCondition(condition *wire.NameCondition, current *wire.ObjectRecord) wire.NameResult_Status {
@@ -223,6 +288,7 @@ func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (abort
 		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
 		abortTime = command.BeforeMs
 		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
+		t.openChangeLog(false).advancePeriod(abortTime)
 	}
 	for _, entry := range command.References {
 		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&

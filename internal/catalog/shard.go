@@ -120,7 +120,7 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_AbortUpload:
 		t.abortUpload(command.AbortUpload)
 	case *catalogpb.ShardCommand_RemoveReference:
-		result = t.removeReference(command.RemoveReference)
+		result = t.removeReferenceOnce(command.RemoveReference)
 	case *catalogpb.ShardCommand_AddHolder:
 		result = t.addHolder(command.AddHolder)
 	case *catalogpb.ShardCommand_ChangeHolder:

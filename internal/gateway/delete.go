@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -52,16 +53,41 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted is the generation that this call or an earlier one deleted, or nil if the catalog has no record of one.
 func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted *wire.FileVersion, err error) {
-	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
+	lookup := &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true}
+	current, err := wire.Lookup.Call(ctx, s.getLeader(), lookup)
 	if err != nil {
 		return false, nil, err
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
-	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected})
-	if current.Found {
+	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected})
+	if answer.GetIsRepeated() {
+		// The expected version may be a later upload, which stays.
+		current, err = wire.Lookup.Call(ctx, s.getLeader(), lookup)
+	} else if current.Found {
 		return answer.GetFound(), expected, err
 	}
-	return answer.GetFound(), current.Deleted, err
+	return answer.GetFound(), current.GetDeleted(), err
+}
+
+// sendDelete fences a delete by hash as package changeguard describes. request has the version from an earlier lookup.
+func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	var deadline changeguard.Deadline
+	if directory := s.gateway.cluster.GetDirectory(); directory.HasCatalogVersion(wire.CatalogVersion3) {
+		clock, err := wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})
+		if err != nil {
+			return nil, err
+		}
+		deadline = changeguard.NewDeadline(clock.LeaderTime)
+		request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, directory, "delete_file", request.FileId)
+	}
+	if err := changeguard.CheckClient(ctx); err != nil {
+		return nil, err
+	}
+	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), request)
+	if code := link.GetCode(err); code != link.CodeOK && code != link.CodeAborted && code != link.CodeConflict {
+		deadline.WaitForExpiry(ctx)
+	}
+	return answer, err
 }
 
 // collectConfirmations asks every registered gateway to confirm a delete. It keeps no state, so a repeated delete gets

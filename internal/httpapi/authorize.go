@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
 // permission is what an operation requires of a credential. Each value includes those before it.
@@ -76,9 +77,7 @@ func (h *Handler) authorizeByName(current *exchange, required scope, refusal err
 	}
 	ctx, store := current.ctx, h.config.Names.Store
 	if required == scopeNamedFile {
-		// An invalid escape gives the empty name, which is refused.
-		text, _ := url.PathUnescape(current.request.Header.Get(client.NameHeader))
-		current.name.Bucket, current.name.Key, _ = strings.Cut(text, "/")
+		current.name = parseNameHeader(current.request.Header)
 	}
 	switch {
 	case current.name.Bucket == "":
@@ -100,6 +99,13 @@ func (h *Handler) authorizeByName(current *exchange, required scope, refusal err
 		return newError(http.StatusNotFound, "not_found", "%v has SHA-256 %x; expected %s", current.name, object.Sha256, current.hashText)
 	}
 	return err
+}
+
+// parseNameHeader returns the empty name if client.NameHeader is absent or has an invalid escape.
+func parseNameHeader(header http.Header) (name names.Name) {
+	text, _ := url.PathUnescape(header.Get(client.NameHeader))
+	name.Bucket, name.Key, _ = strings.Cut(text, "/")
+	return name
 }
 
 func (h *Handler) authenticateRequest(request *http.Request) (*auth.Credential, error) {

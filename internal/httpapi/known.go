@@ -14,9 +14,14 @@ import (
 
 // The operations in this file concern content that the archive already has. They need Config.Names.
 
-func (h *Handler) serveConfirmation(current exchange) (int, error) {
-	err := h.config.Names.Files.Confirm(current.ctx, current.sha256)
-	if err != nil && !errors.Is(err, gateway.ErrRefused) {
+// serveConfirmation also confirms the name in client.NameHeader, if there is one.
+func (h *Handler) serveConfirmation(current exchange) (status int, err error) {
+	if name := parseNameHeader(current.request.Header); name != (names.Name{}) {
+		err = h.config.Names.Store.Confirm(current.ctx, name, current.sha256)
+	} else {
+		err = h.config.Names.Files.Confirm(current.ctx, current.sha256)
+	}
+	if err != nil && !errors.Is(err, gateway.ErrRefused) && !errors.Is(err, names.ErrConditionFailed) {
 		return 0, err
 	}
 	return h.writeJSON(current, http.StatusOK, client.Confirmation{IsConfirmed: err == nil}), nil
@@ -41,23 +46,6 @@ func describeCopies(fileID string, copies []*wire.Copy) client.CopyList {
 		}
 	}
 	return list
-}
-
-// putReceived takes a condition of changeObject. One with a reference means that the name has the content and must not
-// be overwritten, so the object keeps its metadata.
-func (h *Handler) putReceived(current exchange, received *names.Received, attributes names.Attributes, condition *names.Condition) (*names.Object, error) {
-	ctx, store := current.ctx, h.config.Names.Store
-	if len(condition.GetReference()) == 0 {
-		return store.Put(ctx, current.name, received.Upload, attributes, condition)
-	}
-	existing, err := store.Stat(ctx, current.name)
-	switch {
-	case err != nil && !errors.Is(err, names.ErrNoObject):
-		return nil, err
-	case !bytes.Equal(existing.GetReference(), condition.Reference):
-		return nil, fmt.Errorf("%w for %v", names.ErrConditionFailed, current.name)
-	}
-	return store.Reupload(ctx, current.name, received.Upload, existing)
 }
 
 // serveMetadataUpdate sets the attributes that the request has, and keeps the object's others.

@@ -1,11 +1,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -133,9 +130,10 @@ func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Objec
 	}
 	defer received.Close()
 	attributes.EntityTag = received.EntityTag
-	return h.changeObject(ctx, current.name, received.SHA256[:], mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
-		return h.putReceived(current, received, attributes, condition)
-	})
+	if mayOverwrite {
+		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, nil)
+	}
+	return h.config.Names.Store.PutUnlessDifferent(ctx, current.name, received.Upload, attributes)
 }
 
 // receiveContent returns the attached file or the body, verified against the request's digests. The caller closes it.
@@ -183,36 +181,7 @@ func parseAttributes(header http.Header) (attributes names.Attributes, err error
 	return names.MakeAttributes(contentType, modTime), nil
 }
 
-// changeObject calls commit with a condition that, unless mayOverwrite is set, holds only if the name is absent or
-// already has the content. Equal content is no conflict, so a retry has the same result as the first request.
-func (h *Handler) changeObject(ctx context.Context, name names.Name, sha256 []byte, mayOverwrite bool,
-	commit func(*names.Condition) (*names.Object, error),
-) (object *names.Object, err error) {
-	if mayOverwrite {
-		return commit(nil)
-	}
-	const maxAttempts = 8
-	condition := &names.Condition{IsAbsent: true}
-	for range maxAttempts {
-		if object, err = commit(condition); !errors.Is(err, names.ErrConditionFailed) {
-			break
-		}
-		switch existing, err := h.config.Names.Store.Stat(ctx, name); {
-		case errors.Is(err, names.ErrNoObject):
-			condition = &names.Condition{IsAbsent: true}
-		case err != nil:
-			return nil, err
-		case !bytes.Equal(existing.Sha256, sha256):
-			return nil, newError(http.StatusConflict, "conflict", "%v exists with different content", name)
-		default:
-			condition = &names.Condition{Reference: existing.Reference}
-		}
-	}
-	return object, err
-}
-
-// copyObject serves copy_from and move_from. A move always writes a new version of its destination, and deletes only
-// the version that it copied, so concurrent moves cannot delete every name of the content.
+// copyObject serves copy_from and move_from.
 func (h *Handler) copyObject(current exchange, mayOverwrite bool) (*names.Object, error) {
 	ctx, store, query := current.ctx, h.config.Names.Store, current.query
 	if err := checkChangeHeaders(current.request.Header, nil); err != nil {
@@ -221,36 +190,13 @@ func (h *Handler) copyObject(current exchange, mayOverwrite bool) (*names.Object
 	if current.request.Header["Content-Type"] != nil {
 		return nil, newRequestError("Content-Type is not supported with copy_from or move_from, which keep the source's attributes")
 	}
-	if query.Has("move_from") {
-		// The store would refuse only the delete, and leave the copy.
-		if err := current.credential.CheckDelete(); err != nil {
-			return nil, err
-		}
-	}
 	var source names.Name
 	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")
-	original, err := store.Stat(ctx, source)
-	if err != nil {
-		return nil, err
-	}
-	expectedHash := cmp.Or(query.Get("source_sha256"), hex.EncodeToString(original.Sha256))
 	checkSource := func(candidate *names.Object) error {
-		if !strings.EqualFold(hex.EncodeToString(candidate.Sha256), expectedHash) {
-			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, expectedHash)
+		if expected := query.Get("source_sha256"); expected != "" && !strings.EqualFold(hex.EncodeToString(candidate.Sha256), expected) {
+			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, expected)
 		}
 		return nil
 	}
-	if err := checkSource(original); err != nil || source == current.name {
-		return original, err
-	}
-	copied, err := h.changeObject(ctx, current.name, original.Sha256, mayOverwrite, func(condition *names.Condition) (*names.Object, error) {
-		return store.Copy(ctx, source, current.name, condition, checkSource)
-	})
-	if err == nil && query.Has("move_from") {
-		// A source that was rewritten meanwhile stays, as if that write had followed the move.
-		if err = store.Delete(ctx, source, &names.Condition{Reference: original.Reference}); errors.Is(err, names.ErrConditionFailed) {
-			err = nil
-		}
-	}
-	return copied, err
+	return store.Transfer(ctx, source, current.name, names.TransferOptions{IsMove: query.Has("move_from"), MayOverwrite: mayOverwrite, CheckSource: checkSource})
 }

@@ -44,6 +44,7 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 		_, err := h.config.Backend.Stat(ctx, current.sha256)
 		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
 	}
+	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
 	err := h.config.Backend.Delete(ctx, current.sha256)
 	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) {
 		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
@@ -51,7 +52,8 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 	switch {
 	case errors.Is(err, gateway.ErrDeletePending):
 		current.writer.Header().Set("Retry-After", retryAfterSeconds)
-		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%v", err)), nil
+		message := h.redactor.RedactError(h.config.Logger, current.requestID, err, true)
+		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%s", message)), nil
 	case err != nil && !errors.Is(err, gateway.ErrNotFound):
 		return 0, err
 	}

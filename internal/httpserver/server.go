@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
 )
 
@@ -84,7 +85,8 @@ func New(config Config) *Server {
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(admission.WithClient(ctx, conn.RemoteAddr()), connKey{}, conn)
+			ctx = changeguard.WithSocket(admission.WithClient(ctx, conn.RemoteAddr()), getEntry(conn).socket)
+			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
 	}

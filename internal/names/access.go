@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
@@ -20,72 +21,86 @@ func checkBucketAccess(ctx context.Context, bucket string) error {
 	return nil
 }
 
-// changeName is the only caller of commitChange. It enforces the limits of the context's actor, and logs the objects
-// that the actor deletes or replaces. If it keeps an equal object instead of change.Object, it stores that in change.
-func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
-	actor := auth.GetActor(ctx)
-	if actor == nil {
-		return s.commitChange(ctx, shard, change)
-	}
-	if err := cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite()); err != nil {
-		return nil, err
-	}
-	switch refusal := actor.CheckDelete(); {
-	case !change.IsObjectChange():
-		return s.commitChange(ctx, shard, change)
-	case refusal == nil:
-		return s.commitAndLog(ctx, shard, change, actor)
+// checkChangeAccess returns auth.ErrForbidden if ctx has an actor whose credential allows no change of that kind and bucket.
+func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
+	switch actor := auth.GetActor(ctx); {
+	case actor == nil:
+		return nil
 	case change.Kind == wire.ChangeName_KIND_DELETE || change.Condition.GetEntityTag() != "":
-		return nil, refusal
-	case change.Condition.GetIsAbsent():
-		return s.commitChange(ctx, shard, change)
+		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite(), actor.CheckDelete())
 	default:
-		return s.commitIfAbsent(ctx, shard, change, refusal)
+		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite())
 	}
 }
 
-// commitIfAbsent fails with refusal if the name has other content or headers. The shard checks the absence, so no
-// concurrent put is replaced. An equal object counts as success, because clients repeat a request whose response was lost.
-func (s *Store) commitIfAbsent(ctx context.Context, shard *shard, change *wire.ChangeName, refusal error) (*wire.NameResult, error) {
-	change.Condition = &Condition{IsAbsent: true, Reference: change.Condition.GetReference()}
-	result, err := s.commitChange(ctx, shard, change)
-	if !errors.Is(err, ErrConditionFailed) {
-		return result, err
-	}
-	existing, statErr := s.Stat(ctx, Name{change.Bucket, change.Key})
-	switch {
-	case errors.Is(statErr, ErrNoObject):
+// changeName commits a change that has no object, within the limits of the context's actor.
+func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	if err := checkChangeAccess(ctx, change); err != nil {
 		return nil, err
-	case statErr != nil:
-		return nil, statErr
-	case change.UploadId != "" || !haveEqualContentAndHeaders(existing, change.Object):
-		return nil, refusal
 	}
-	change.Object = existing
-	return &wire.NameResult{}, nil
+	return s.commitChange(ctx, shard, change)
+}
+
+// applyLimits enforces the limits of the context's actor. An append-only credential replaces no object and no part. It
+// may write an equal one again, because clients repeat a request whose response was lost.
+func (w *objectWrite) applyLimits(ctx context.Context) error {
+	actor, change := auth.GetActor(ctx), w.change
+	if err := checkChangeAccess(ctx, change); err != nil || actor == nil {
+		return err
+	}
+	refusal := actor.CheckDelete()
+	if refusal == nil || w.checkExisting != nil || change.Condition.GetIsAbsent() {
+		return nil
+	}
+	w.checkExisting = func(existing *Object) error {
+		switch expected := change.Condition.GetReference(); {
+		case len(expected) > 0 && !bytes.Equal(expected, existing.GetReference()):
+			return fmt.Errorf("%w for %v", ErrConditionFailed, Name{change.Bucket, change.Key})
+		case existing != nil && !haveEqualContentAndHeaders(existing, change.Object):
+			return refusal
+		}
+		return nil
+	}
+	return nil
 }
 
 func haveEqualContentAndHeaders(first, second *Object) bool {
-	return bytes.Equal(first.Sha256, second.Sha256) && first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
+	return bytes.Equal(first.Sha256, second.Sha256) && first.Offset == second.Offset && first.Size == second.Size &&
+		first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
 		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
 }
 
-// commitAndLog commits a put or a delete, and logs it if it removed an object or may have done so.
-func (s *Store) commitAndLog(ctx context.Context, shard *shard, change *wire.ChangeName, actor *auth.Actor) (result *wire.NameResult, err error) {
-	action, mayRemove := "delete", true
-	if change.Kind == wire.ChangeName_KIND_PUT {
-		// A put that names the version it follows keeps that version's content.
-		action, mayRemove = "overwrite", !change.Condition.GetIsAbsent() && len(change.Condition.GetReference()) == 0
+// getAuditAction returns "" for a change that can remove no object's content.
+func getAuditAction(change *wire.ChangeName) string {
+	switch condition := change.Condition; {
+	case change.Kind == wire.ChangeName_KIND_DELETE:
+		return "delete"
+	// A put that names the version it follows keeps that version's content.
+	case change.Kind != wire.ChangeName_KIND_PUT || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
+		return ""
 	}
-	if mayRemove && change.UploadId != "" {
-		// A completion always releases its parts, so its result does not tell whether it replaced an object.
-		if mayRemove, err = shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key), &Object{}); err != nil {
-			return nil, err
+	return "overwrite"
+}
+
+// logIntent precedes a command that may remove an object.
+func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
+	if action := getAuditAction(change); action != "" {
+		auth.GetActor(ctx).LogIntent(s.config.Logger, action, "bucket", change.Bucket, "key", change.Key)
+	}
+}
+
+// logChange logs a change if it removed an object or may have done so. It takes the results of sendUntilFinal.
+func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *wire.NameResult, err error) {
+	hasRemoved := result.GetHasReplaced()
+	if change.FenceSequence == nil {
+		// This also counts a completion that has released only its parts.
+		hasRemoved = result.GetHasReleased() && result.Status == wire.NameResult_STATUS_OK
+	}
+	isUnknown := errors.Is(err, gateway.ErrUnavailable) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED
+	if action := getAuditAction(change); action != "" && (hasRemoved || isUnknown) {
+		if isUnknown {
+			err = gateway.ErrUnavailable
 		}
+		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, "bucket", change.Bucket, "key", change.Key)
 	}
-	result, err = s.commitChange(ctx, shard, change)
-	if mayRemove && (result.GetHasReleased() || errors.Is(err, gateway.ErrUnavailable)) {
-		actor.LogChange(s.config.Logger, action, err, "bucket", change.Bucket, "key", change.Key)
-	}
-	return result, err
 }

@@ -26,6 +26,7 @@ type readResult struct {
 	cursor *wire.NameCursor
 	// mayLackNames means that an empty value proves nothing.
 	mayLackNames bool
+	leaderTime   *wire.LeaderTime
 	err          error
 }
 
@@ -60,7 +61,7 @@ func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
 	}
 	for index := range results {
 		if results[index].err = err; err == nil {
-			results[index] = readResult{value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames}
+			results[index] = readResult{value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames, leaderTime: response.LeaderTime}
 		}
 	}
 	return results

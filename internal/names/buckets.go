@@ -12,10 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// propagationTimeout bounds the wait for the other shards after a bucket is created.
+// propagationTimeout bounds the wait for the other shards after a bucket is created or deleted.
 const propagationTimeout = time.Second
 
 // abortConcurrency is the number of multipart uploads that the deletion of a bucket aborts at a time.
@@ -41,10 +43,34 @@ func makeNextVersion(record *wire.BucketRecord, state wire.BucketRecord_State) *
 // write of the next version is a compare-and-swap.
 func (s *shard) setBucket(ctx context.Context, bucket string, record *wire.BucketRecord) (bool, error) {
 	result, err := s.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{Bucket: bucket, Record: record}}})
+	if result.GetHasReleased() {
+		syncutil.Notify(s.released)
+	}
 	if result.GetStatus() == wire.NameResult_STATUS_BUCKET_NOT_EMPTY {
 		err = fmt.Errorf("%w: %q", ErrBucketNotEmpty, bucket)
 	}
 	return proto.Equal(result.GetBucket(), record), err
+}
+
+// commitBucket is setBucket in shard 0, for the one write with which a client's request takes effect. isRepeated means
+// that another attempt of the request has done so. The shard then does not have record, although isDone is set.
+func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket string, record *wire.BucketRecord) (isDone, isRepeated bool, err error) {
+	requestKey := changeguard.ComputeRequestKey(ctx, s.getDirectory(), action, bucket)
+	result, err := s.sendFenced(ctx, shard, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}
+		return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: command}})
+	})
+	if result.GetHasReleased() {
+		syncutil.Notify(shard.released)
+	}
+	return result.GetIsRepeated() || proto.Equal(result.GetBucket(), record), result.GetIsRepeated(), err
+}
+
+// propagateBucket sends shard 0's record to the others. A shard that misses it gets it with its next change in the bucket.
+func propagateBucket(ctx context.Context, shards []*shard, bucket string, record *wire.BucketRecord) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), propagationTimeout)
+	defer cancel()
+	_, _ = setBucketInShards(ctx, shards[1:], bucket, record)
 }
 
 // readBucket returns the authoritative record, which comes with ErrNoBucket or errMayLackNames if the bucket does not exist.
@@ -99,32 +125,35 @@ func (s *Store) explainAbsence(ctx context.Context, shard *shard, bucket string,
 	return absence
 }
 
-// CreateBucket creates a bucket, or fails with ErrBucketExists.
+// CreateBucket creates a bucket, or fails with ErrBucketExists. It cancels a deletion that is in progress or was abandoned.
 func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
-		if err == nil {
-			return fmt.Errorf("%w: %q", ErrBucketExists, bucket)
-		} else if !errors.Is(err, ErrNoBucket) && !errors.Is(err, errMayLackNames) {
+		isNew := errors.Is(err, ErrNoBucket) || errors.Is(err, errMayLackNames)
+		if err != nil && !isNew {
 			return err
 		}
 		// A gateway may still take a deleted bucket of this name for public.
-		if record.Settings != nil {
+		if isNew && record.Settings != nil {
 			if err := waitForSnapshotExpiry(ctx); err != nil {
 				return err
 			}
 		}
-		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
-		record.CreatedMs, record.Settings = time.Now().UnixMilli(), nil
-		isSet, err := shards[0].setBucket(ctx, bucket, record)
-		if isSet {
-			ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
-			// A shard that misses this gets the record with its first change in the bucket.
-			_, _ = setBucketInShards(ctx, shards[1:], bucket, record)
-			cancel()
+		if record.State != wire.BucketRecord_STATE_ACTIVE {
+			record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
 		}
-		if isSet || err != nil {
+		if isNew {
+			record.CreatedMs, record.Settings = time.Now().UnixMilli(), nil
+		}
+		// An unchanged record is committed too, so that no late attempt of this request creates the bucket again.
+		switch isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "create_bucket", bucket, record); {
+		case err != nil:
 			return err
+		case isDone && isNew && !isRepeated:
+			propagateBucket(ctx, shards, bucket, record)
+			return nil
+		case isDone:
+			return fmt.Errorf("%w: %q", ErrBucketExists, bucket)
 		}
 	}
 	return newContentionError(bucket)
@@ -152,6 +181,9 @@ func setBucketInShards(ctx context.Context, shards []*shard, bucket string, reco
 // abandoned. The caller repeats its change, which shows whether that took effect.
 func (s *Store) activateBucket(ctx context.Context, shard *shard, bucket string) error {
 	record, shards, err := s.readBucket(ctx, bucket)
+	if errors.Is(err, ErrNoBucket) && record.State == wire.BucketRecord_STATE_DELETED {
+		_, _ = shard.setBucket(ctx, bucket, record) // This aborts the uploads of a shard that missed the deletion's end.
+	}
 	if err != nil {
 		return err
 	}
@@ -165,43 +197,67 @@ func (s *Store) activateBucket(ctx context.Context, shard *shard, bucket string)
 	return err
 }
 
-// DeleteBucket deletes a bucket without objects, and aborts its multipart uploads.
+// DeleteBucket deletes a bucket without objects, and then aborts its multipart uploads.
 func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
-		if err == nil {
-			err = s.prepareDeletion(ctx, bucket)
-		}
-		if err != nil {
-			return err
-		}
-		deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)
-		isSet, err := shards[0].setBucket(ctx, bucket, deleting)
-		if isSet {
-			isSet, err = setBucketInShards(ctx, shards[1:], bucket, deleting)
-		}
-		if isSet {
-			// Only a later version reactivates a shard, and this fails if shard 0 has issued one.
-			isSet, err = shards[0].setBucket(ctx, bucket, makeNextVersion(deleting, wire.BucketRecord_STATE_DELETED))
-		}
-		if isSet || err != nil {
-			s.knownBuckets.Delete(bucket)
-			if !errors.Is(err, ErrBucketNotEmpty) {
-				auth.GetActor(ctx).LogChange(s.config.Logger, "delete_bucket", err, "bucket", bucket)
+		isDone := false
+		switch {
+		case err == nil:
+			isDone, err = s.deleteVersion(ctx, shards, bucket, record)
+		case errors.Is(err, ErrNoBucket):
+			// The unchanged record is committed, so that no late attempt of this request deletes a later bucket.
+			absence := err
+			if isDone, _, err = s.commitBucket(ctx, shards[0], "delete_bucket", bucket, record); isDone {
+				err = absence
 			}
+		}
+		if isDone || err != nil {
+			s.knownBuckets.Delete(bucket)
 			return err
 		}
 	}
 	return newContentionError(bucket)
 }
 
-func (s *Store) prepareDeletion(ctx context.Context, bucket string) error {
+// deleteVersion returns false and no error if record is not the bucket's version any more.
+func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket string, record *wire.BucketRecord) (isDone bool, err error) {
+	deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)
+	deleting.KeepsUploads = s.hasCatalogVersion3()
+	if err := s.prepareDeletion(ctx, bucket, deleting); err != nil {
+		return false, err
+	}
+	isSet, err := shards[0].setBucket(ctx, bucket, deleting)
+	if isSet {
+		isSet, err = setBucketInShards(ctx, shards[1:], bucket, deleting)
+	}
+	if !isSet {
+		return false, err
+	}
+	// Only a later version reactivates a shard, and this fails if shard 0 has issued one.
+	deleted, actor := makeNextVersion(deleting, wire.BucketRecord_STATE_DELETED), auth.GetActor(ctx)
+	actor.LogIntent(s.config.Logger, "delete_bucket", "bucket", bucket)
+	isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "delete_bucket", bucket, deleted)
+	if isDone || err != nil {
+		actor.LogChange(s.config.Logger, "delete_bucket", err, "bucket", bucket)
+	}
+	if isDone && !isRepeated {
+		propagateBucket(ctx, shards, bucket, deleted)
+	}
+	return isDone, err
+}
+
+// prepareDeletion refuses a bucket with objects. Before catalog version 3, it must also abort the multipart uploads.
+func (s *Store) prepareDeletion(ctx context.Context, bucket string, deleting *wire.BucketRecord) error {
 	objects, err := s.ListObjects(ctx, bucket, ListOptions{Limit: 1})
 	if err != nil {
 		return err
 	}
 	if len(objects.Entries) > 0 {
 		return fmt.Errorf("%w: %q has the key %q", ErrBucketNotEmpty, bucket, objects.Entries[0].Key)
+	}
+	if deleting.KeepsUploads {
+		return nil
 	}
 	for {
 		uploads, err := s.ListUploads(ctx, bucket, ListOptions{Limit: MaxListEntries}, "")

@@ -1,21 +1,56 @@
 package names
 
 import (
+	"bytes"
 	"context"
 	"errors"
-
-	"google.golang.org/protobuf/proto"
+	"fmt"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// Reupload stores a body that is the content of existing again, which replaces lost copies, and keeps the object's whole
-// description. It fails with ErrConditionFailed unless existing is still the name's version. The caller closes upload.
-func (s *Store) Reupload(ctx context.Context, name Name, upload *gateway.Upload, existing *Object) (*Object, error) {
-	return s.storeAndChange(ctx, upload, proto.CloneOf(existing), &wire.ChangeName{
-		Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, Condition: &Condition{Reference: existing.Reference},
+// PutUnlessDifferent is Put, but fails with ErrOtherContent if the name has other content. An object with equal content
+// keeps its whole description, and the body replaces its lost copies.
+func (s *Store) PutUnlessDifferent(ctx context.Context, name Name, upload *gateway.Upload, attributes Attributes) (*Object, error) {
+	object, _, err := s.writeObject(ctx, objectWrite{
+		change: newPutChange(name, attributes.newObject(), nil), upload: upload, checkExisting: refuseOtherContent(name, upload.SHA256[:]),
 	})
+	return object, err
+}
+
+// refuseOtherContent returns a value of objectWrite.checkExisting.
+func refuseOtherContent(name Name, sha256 []byte) func(*Object) error {
+	return func(existing *Object) error {
+		if existing != nil && !bytes.Equal(existing.Sha256, sha256) {
+			return fmt.Errorf("%v %w", name, ErrOtherContent)
+		}
+		return nil
+	}
+}
+
+// Confirm returns nil if the name has the content, with the guarantees of a put. If only an upload can give those, it
+// fails with gateway.ErrRefused, gateway.ErrNotFound or ErrConditionFailed.
+func (s *Store) Confirm(ctx context.Context, name Name, sha256 [32]byte) error {
+	if err := s.config.Files.Confirm(ctx, sha256); err != nil {
+		return err
+	}
+	_, err := s.renewReference(ctx, name, sha256[:], nil)
+	return err
+}
+
+// renewReference gives an object a new reference, and keeps its description. It fails with ErrConditionFailed unless the
+// name has the content. upload is that content, or nil.
+func (s *Store) renewReference(ctx context.Context, name Name, sha256 []byte, upload *gateway.Upload) (*Object, error) {
+	object, _, err := s.writeObject(ctx, objectWrite{
+		change: newPutChange(name, &Object{}, nil), upload: upload,
+		checkExisting: func(existing *Object) error {
+			if !bytes.Equal(existing.GetSha256(), sha256) {
+				return fmt.Errorf("%w: %v does not have SHA-256 %x", ErrConditionFailed, name, sha256)
+			}
+			return nil
+		},
+	})
+	return object, err
 }
 
 // receiveUnlessConfirmed returns nil if the copies of object's file meet the acknowledgement rule. Otherwise it

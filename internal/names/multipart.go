@@ -68,20 +68,22 @@ func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Up
 	return upload, err
 }
 
-func newPartChange(name Name, uploadID string, partNumber int) (*wire.ChangeName, error) {
+func newPartChange(name Name, uploadID string, partNumber int, part *Object) (*wire.ChangeName, error) {
 	if partNumber < 1 || partNumber > MaxPartNumber {
 		return nil, fmt.Errorf("%w: part number is %d; expected 1 to %d", ErrInvalidPart, partNumber, MaxPartNumber)
 	}
-	return &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT_PART, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, PartNumber: uint32(partNumber)}, nil
+	return &wire.ChangeName{
+		Kind: wire.ChangeName_KIND_PUT_PART, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, PartNumber: uint32(partNumber), Object: part,
+	}, nil
 }
 
 // PutPart stores a received body as a part. The caller closes body.
 func (s *Store) PutPart(ctx context.Context, name Name, uploadID string, partNumber int, body *gateway.Upload, attributes Attributes) (*Object, error) {
-	change, err := newPartChange(name, uploadID, partNumber)
+	change, err := newPartChange(name, uploadID, partNumber, attributes.newObject())
 	if err != nil {
 		return nil, err
 	}
-	part, err := s.storeAndChange(ctx, body, attributes.newObject(), change)
+	part, _, err := s.writeObject(ctx, objectWrite{change: change, upload: body})
 	if err == nil {
 		body.RetainAsPart()
 	}
@@ -95,11 +97,12 @@ func SliceObject(object *Object, offset, size int64) *Object {
 
 // PutSlice makes the result of SliceObject a part, without moving bytes. It belongs inside Visit of the sliced object.
 func (s *Store) PutSlice(ctx context.Context, name Name, uploadID string, partNumber int, slice *Object) (*Object, error) {
-	change, err := newPartChange(name, uploadID, partNumber)
+	change, err := newPartChange(name, uploadID, partNumber, slice)
 	if err != nil {
 		return nil, err
 	}
-	return s.referAndChange(ctx, slice, change)
+	part, _, err := s.writeObject(ctx, objectWrite{change: change})
+	return part, err
 }
 
 // ListParts returns an upload and its parts in ascending order of number.
@@ -170,13 +173,23 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 		object.Size += part.Size
 		object.PartSizes = append(object.PartSizes, part.Size)
 	}
-	change := &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Condition: completion.Condition}
+	write := objectWrite{change: newPutChange(name, object, completion.Condition)}
+	write.change.UploadId = uploadID
 	var err error
 	if IsWholeFile(completion.Parts) {
 		object.Sha256, object.FileId, object.FileSize = first.Sha256, first.FileId, first.FileSize
-		object, err = s.completeFromFile(ctx, object, change, completion)
+		write.upload, err = s.receiveWholeFile(ctx, object, completion)
 	} else {
-		object, err = s.completeFromParts(ctx, object, change, completion)
+		write.upload, err = s.receiveObjects(ctx, completion.Digest, object.Size, completion.Parts...)
+	}
+	if write.upload != nil {
+		defer write.upload.Close()
+	}
+	if err == nil && completion.Digest != nil {
+		err = completion.Verify()
+	}
+	if err == nil {
+		object, _, err = s.writeObject(ctx, write)
 	}
 	if errors.Is(err, gateway.ErrNotFound) {
 		if _, err = s.StatUpload(ctx, name, uploadID); err == nil {
@@ -201,8 +214,10 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		var upload *gateway.Upload
 		if upload, err = s.receiveUnlessConfirmed(ctx, object); upload != nil {
 			defer upload.Close()
-			// The copies are stored before the condition is checked, so its failure changes nothing for this request.
-			if _, err = s.Reupload(ctx, name, upload, object); errors.Is(err, ErrConditionFailed) {
+		}
+		if err == nil {
+			// An object that was replaced meanwhile was still the result of this request.
+			if _, err = s.renewReference(ctx, name, object.Sha256, upload); errors.Is(err, ErrConditionFailed) {
 				err = nil
 			}
 		}
@@ -213,41 +228,18 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 	return object, err
 }
 
-func (s *Store) completeFromFile(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
+// receiveWholeFile returns nil unless the file that the parts make up must be stored again.
+func (s *Store) receiveWholeFile(ctx context.Context, object *Object, completion Completion) (*gateway.Upload, error) {
 	if completion.Digest != nil {
 		if err := s.Stream(ctx, completion.Digest, completion.Parts...); err != nil {
 			return nil, err
 		}
-		if err := completion.Verify(); err != nil {
-			return nil, err
-		}
 	}
 	// Proper slices come only from PutSlice, so they copy a name. A part that is a whole file may have been uploaded.
-	if slices.ContainsFunc(completion.Parts, func(part *Object) bool { return part.Size == part.FileSize }) {
-		upload, err := s.receiveUnlessConfirmed(ctx, object)
-		if err != nil {
-			return nil, err
-		}
-		if upload != nil {
-			defer upload.Close()
-			return s.storeAndChange(ctx, upload, object, change)
-		}
+	if !slices.ContainsFunc(completion.Parts, func(part *Object) bool { return part.Size == part.FileSize }) {
+		return nil, nil
 	}
-	return s.referAndChange(ctx, object, change)
-}
-
-func (s *Store) completeFromParts(ctx context.Context, object *Object, change *wire.ChangeName, completion Completion) (*Object, error) {
-	upload, err := s.receiveObjects(ctx, completion.Digest, object.Size, completion.Parts...)
-	if err != nil {
-		return nil, err
-	}
-	defer upload.Close()
-	if completion.Digest != nil {
-		if err := completion.Verify(); err != nil {
-			return nil, err
-		}
-	}
-	return s.storeAndChange(ctx, upload, object, change)
+	return s.receiveUnlessConfirmed(ctx, object)
 }
 
 // Stream writes the content of objects or parts to writer, in order. It can fail after a part of the content, so its

@@ -9,6 +9,7 @@
 //   - A reference without a name is removed only after its name's shard has committed that it will never accept it.
 //   - A shard accepts a name only while its copy of the bucket is active, and a bucket is deleted only after every
 //     shard has deactivated its copy.
+//   - A change is fenced as package changeguard describes, so it never undoes one that its client made later.
 //   - A context with an auth.Actor neither finds nor changes an object beyond the limits of the actor's credential.
 //
 // Errors wrap those of this package or of package gateway. A change that fails with gateway.ErrUnavailable may have
@@ -40,7 +41,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -56,6 +56,7 @@ var (
 	ErrNoUpload        = errors.New("multipart upload not found")
 	ErrInvalidPart     = errors.New("invalid part")
 	ErrConditionFailed = errors.New("the condition is false")
+	ErrOtherContent    = errors.New("exists with different content")
 )
 
 const (
@@ -128,12 +129,14 @@ type Store struct {
 	// publicSnapshot is nil until the first anonymous request.
 	publicSnapshot atomic.Pointer[publicSnapshot]
 	publicScans    singleflight.Group
+	// maxReferenceAge is the age beyond which a reference is not given to a name.
+	maxReferenceAge time.Duration
 }
 
 // New returns a Store, which releases references and expires multipart uploads in the background until Close.
 func New(config Config) *Store {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{config: config}
+	s := &Store{config: config, maxReferenceAge: referenceTimeout / 2}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
@@ -166,6 +169,8 @@ type shard struct {
 	hasReads chan struct{}
 	// released has an element when the shard has references to release.
 	released chan struct{}
+	// cancellations has the changes that the gateway has abandoned.
+	cancellations chan *wire.FileReference
 }
 
 func (s *Store) listShards(ctx context.Context) ([]*shard, error) {
@@ -189,7 +194,7 @@ func (s *Store) startShards(shardCount uint32) {
 	for index := range shardCount {
 		shards[index] = &shard{
 			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)),
-			hasReads: make(chan struct{}), released: make(chan struct{}, 1),
+			hasReads: make(chan struct{}), released: make(chan struct{}, 1), cancellations: make(chan *wire.FileReference, maxQueuedCancellations),
 			reads: batch.Batcher[string, readResult]{
 				Call: func(keys []string) []readResult {
 					s.lookups.Add(float64(len(keys)))
@@ -203,6 +208,7 @@ func (s *Store) startShards(shardCount uint32) {
 	for _, shard := range shards {
 		s.goroutines.Go(func() { s.watchNames(shard) })
 		s.goroutines.Go(func() { s.releaseOnDemand(shard) })
+		s.goroutines.Go(func() { s.sendCancellations(shard) })
 	}
 }
 
@@ -231,52 +237,6 @@ func callShard[Request, Response any](ctx context.Context, s *shard, method link
 
 func (s *shard) applyCommand(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
 	return callShard(ctx, s, wire.ApplyName, &wire.ApplyNameRequest{Shard: s.index, Command: command})
-}
-
-// submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
-func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
-	if change.Kind == wire.ChangeName_KIND_PUT && s.config.Files != nil {
-		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
-			return result, err
-		}
-	}
-	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
-}
-
-// commitChange commits a change in its name's shard, and converts a rejection to an error.
-func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
-	name := Name{change.Bucket, change.Key}
-	if change.OperationId = change.Object.GetReference(); change.Object == nil {
-		change.OperationId = wire.NewReference(shard.index, time.Now())
-	}
-	for attempt := range uint32(maxAttempts) {
-		change.Attempt = attempt
-		result, err := s.submitChange(ctx, shard, change)
-		if err != nil {
-			return nil, err
-		}
-		if result.HasReleased {
-			syncutil.Notify(shard.released)
-		}
-		switch result.Status {
-		case wire.NameResult_STATUS_OK:
-			return result, nil
-		case wire.NameResult_STATUS_BUCKET_INACTIVE:
-			if err := s.activateBucket(ctx, shard, name.Bucket); err != nil {
-				return nil, err
-			}
-		case wire.NameResult_STATUS_NO_OBJECT:
-			return nil, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.MayLackNames)
-		case wire.NameResult_STATUS_NO_UPLOAD:
-			return nil, confirmAbsence(newNoUploadError(name, change.UploadId), result.MayLackNames)
-		case wire.NameResult_STATUS_CONDITION_FAILED:
-			return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
-		default:
-			return nil, fmt.Errorf("%w: shard %d answered %v; the gateway was paused, or its clock is wrong",
-				gateway.ErrUnavailable, shard.index, result.Status)
-		}
-	}
-	return nil, newContentionError(name.Bucket)
 }
 
 func newContentionError(subject any) error {

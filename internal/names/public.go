@@ -102,8 +102,9 @@ func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *
 		}
 		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
 		record.Settings = settings
-		isSet, err := shards[0].setBucket(ctx, bucket, record)
-		if !isSet && err == nil {
+		auth.GetActor(ctx).LogIntent(s.config.Logger, "set_bucket", "bucket", bucket, "public_read", settings.PublicRead)
+		isDone, _, err := s.commitBucket(ctx, shards[0], fmt.Sprint("set_bucket ", settings.PublicRead, " ", settings.MaxAgeS), bucket, record)
+		if !isDone && err == nil {
 			continue
 		}
 		auth.GetActor(ctx).LogChange(s.config.Logger, "set_bucket", err, "bucket", bucket, "public_read", settings.PublicRead)

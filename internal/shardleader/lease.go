@@ -113,19 +113,22 @@ func (t *leaseTable) waitForGateways(ctx context.Context, revocationCount uint64
 }
 
 // removeReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
-func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRequest) (found bool, err error) {
+func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
 	if len(request.Reference) == 0 && request.Expected == nil {
-		return false, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
+		return nil, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
+	}
+	if err := l.checkDeadline(request.Deadline); err != nil {
+		return nil, err
 	}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
-		RemoveReference: &catalogpb.RemoveReference{FileId: request.FileId, Reference: request.Reference, Expected: request.Expected},
+		RemoveReference: &catalogpb.RemoveReference{FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey},
 	}})
-	return result.Changed, err
+	return &wire.DeleteFileResponse{Found: result.Changed, IsRepeated: result.Name.GetIsRepeated()}, err
 }
 
 // DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
 func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	found, err := l.removeReference(ctx, request)
+	response, err := l.removeReference(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +136,7 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
 		err = l.leases.waitForGateways(ctx, deleteCount)
 	}
-	return &wire.DeleteFileResponse{Found: found}, err
+	return response, err
 }
 
 // WatchDeletes passes deletes to a gateway and renews its lease.

@@ -21,8 +21,12 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
-	if request.Command.GetChangeName().IsObjectChange() {
+	change := request.Command.GetChangeName()
+	if change.IsObjectChange() {
 		return l.changeObject(ctx, request.Command)
+	}
+	if err := l.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline())); err != nil {
+		return nil, err
 	}
 	return l.proposeName(ctx, request.Command)
 }
@@ -51,6 +55,7 @@ func (l *Leader) beginObjectChange(change *wire.ChangeName) (version *versionCha
 		version.stampObject(stored)
 		return nil
 	})
+	err = cmp.Or(err, l.checkDeadline(change.Deadline))
 	// A concurrent change that found the key absent may replace this command's object without a revocation of its own.
 	return version, err == nil && (isConcurrent || isStored), func() { version.finishChange(); finishChange() }, err
 }
@@ -68,7 +73,7 @@ func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*
 			return nil, err
 		}
 	}
-	if err := version.waitForPredecessors(ctx); err != nil {
+	if err := cmp.Or(version.waitForPredecessors(ctx), l.checkDeadline(change.Deadline)); err != nil {
 		return nil, err
 	}
 	result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
@@ -95,7 +100,7 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 	cursor := l.names.getCursor(request.Keys)
 	response, err := readCurrentState(ctx, l.Group, request.Keys, catalog.GetNames)
 	if err == nil {
-		response.Cursor = cursor
+		response.Cursor, response.LeaderTime = cursor, l.readClock()
 		if slices.ContainsFunc(response.Values, func(value []byte) bool { return len(value) == 0 }) {
 			l.history.waitForGatewayReports()
 		}

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The change log keeps a late change from undoing a later one. Only commands of catalog version 3 create it, so earlier
+// log entries replay unchanged. Once it exists, it also covers the changes that gateways of earlier releases send.
+const (
+	prefixRecentChange = 'J' // period, SHA-256 of a key of a name table -> wire.RecentChange
+	prefixRequest      = 'K' // period, request key -> wire.NameResult
+)
+
+// changePeriod is the least time for which the records of a change are kept.
+const changePeriod = time.Hour
+
+// changeLog is nil while the shard has none. It then records nothing.
+type changeLog struct {
+	t     *shardTransaction
+	state *wire.ChangeLog
+}
+
+func makeChangeLogKey() []byte { return wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG) }
+
+// openChangeLog creates the log if it is absent and isRequired is set.
+func (t *shardTransaction) openChangeLog(isRequired bool) *changeLog {
+	state := &wire.ChangeLog{}
+	if !t.read(makeChangeLogKey(), state) {
+		if !isRequired {
+			return nil
+		}
+		state.Period, state.PeriodAbortTimeMs = 1, t.readAbortTime()
+		t.write(makeChangeLogKey(), state)
+	}
+	return &changeLog{t, state}
+}
+
+// advancePeriod drops the previous period's records once the current period has lasted changePeriod.
+func (l *changeLog) advancePeriod(abortTimeMs int64) {
+	if l == nil || abortTimeMs-l.state.PeriodAbortTimeMs < changePeriod.Milliseconds() {
+		return
+	}
+	for _, prefix := range []byte{prefixRecentChange, prefixRequest} {
+		l.t.fail(l.t.batch.DeleteRange(makeKey(prefix, l.state.Period-1), makeKey(prefix, l.state.Period), nil))
+	}
+	l.state.Period++
+	l.state.PeriodAbortTimeMs, l.state.OldestSequence, l.state.PeriodSequence = abortTimeMs, l.state.PeriodSequence, l.state.Sequence
+	l.t.write(makeChangeLogKey(), l.state)
+}
+
+// numberChange sets result.FirstSequence, unless an earlier attempt has.
+func (l *changeLog) numberChange(result *wire.NameResult) {
+	if l != nil && result.FirstSequence == 0 {
+		l.state.Sequence++
+		result.FirstSequence = l.state.Sequence
+		l.t.write(makeChangeLogKey(), l.state)
+	}
+}
+
+func makePeriodKey(prefix byte, period uint64, id []byte) []byte {
+	return slices.Concat(makeKey(prefix, period), id)
+}
+
+func (l *changeLog) readRecentChange(key []byte) *wire.RecentChange {
+	record, hash := &wire.RecentChange{}, sha256.Sum256(key)
+	if !l.t.read(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record) {
+		l.t.read(makePeriodKey(prefixRecentChange, l.state.Period-1, hash[:]), record)
+	}
+	return record
+}
+
+// recordChange notes that the change with result has changed key. replaced is the version that it ended, or nil.
+func (l *changeLog) recordChange(key []byte, result *wire.NameResult, replaced *wire.ObjectRecord) {
+	if l == nil {
+		return
+	}
+	record, hash := l.readRecentChange(key), sha256.Sum256(key)
+	record.Sequence = max(record.Sequence, result.FirstSequence)
+	record.ModifiedMs = max(record.ModifiedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs())
+	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
+}
+
+// isOvertaken reports whether change may undo one that reached the shard after its fence, and so may have begun after
+// its client left. A change counts from its first attempt, so that concurrent changes all pass with their second.
+func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {
+	if change.FenceSequence == nil {
+		return false
+	}
+	var keys [][]byte
+	switch {
+	case change.Kind == wire.ChangeName_KIND_PUT_PART:
+		keys = append(keys, wire.MakePartKey(change.UploadId, change.PartNumber))
+	case change.UploadId != "":
+		keys = append(keys, makeUploadKey(change))
+	}
+	if change.IsObjectChange() {
+		keys = append(keys, makeObjectKey(change))
+	}
+	return *change.FenceSequence < l.state.OldestSequence ||
+		slices.ContainsFunc(keys, func(key []byte) bool { return l.readRecentChange(key).Sequence > *change.FenceSequence })
+}
+
+// stampVersion keeps next from being dated before any earlier version of key, and marks a second that it shares with one.
+func (l *changeLog) stampVersion(key []byte, next *wire.ObjectRecord) {
+	earlierMs := l.readRecentChange(key).ModifiedMs
+	next.ModifiedMs, next.EarlierModifiedMs = max(next.ModifiedMs, earlierMs), 0
+	if earlierMs/1000 == next.ModifiedMs/1000 {
+		next.EarlierModifiedMs = earlierMs
+	}
+}
+
+// findRequest returns the recorded result of a client's request with IsRepeated set, or nil.
+func (l *changeLog) findRequest(requestKey []byte) *wire.NameResult {
+	if l == nil || len(requestKey) == 0 {
+		return nil
+	}
+	result := &wire.NameResult{}
+	if result.IsRepeated = l.t.read(makePeriodKey(prefixRequest, l.state.Period, requestKey), result) ||
+		l.t.read(makePeriodKey(prefixRequest, l.state.Period-1, requestKey), result); !result.IsRepeated {
+		return nil
+	}
+	return result
+}
+
+func (l *changeLog) recordRequest(requestKey []byte, result *wire.NameResult) {
+	if l != nil && len(requestKey) > 0 {
+		l.t.write(makePeriodKey(prefixRequest, l.state.Period, requestKey),
+			&wire.NameResult{Status: result.Status, HasReplaced: result.HasReplaced, ModifiedMs: result.ModifiedMs, SourceReference: result.SourceReference})
+	}
+}
+
+// removeReferenceOnce applies only the first attempt of a delete by hash that has a final result. That includes the
+// refusal for a file with names, which it records although the command is rejected.
+func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReference) Result {
+	if len(command.RequestKey) == 0 {
+		return t.removeReference(command)
+	}
+	log := t.openChangeLog(true)
+	switch first := log.findRequest(command.RequestKey); {
+	case first.GetStatus() == wire.NameResult_STATUS_CONDITION_FAILED:
+		return reject(link.CodeConflict, "names referred to the file at an earlier attempt of this request; delete them first")
+	case first != nil:
+		return Result{Name: first}
+	}
+	result := t.removeReference(command)
+	switch link.GetCode(result.Err) {
+	case link.CodeOK:
+		log.recordRequest(command.RequestKey, &wire.NameResult{})
+	case link.CodeConflict:
+		log.recordRequest(command.RequestKey, &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED})
+	}
+	return result
+}

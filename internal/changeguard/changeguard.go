@@ -1,0 +1,87 @@
+// Package changeguard keeps a client's change from taking effect late, after a change that the client made next.
+//
+// A gateway commits every change in three steps. It reads the state that the change may replace, and the leader's clock.
+// It calls CheckClient. It then sends a command that fails if that state has changed, and that has a Deadline. So the
+// command replaces only what the shard had while the client still waited, and is not proposed after the gateway's answer.
+//
+// A request can also be delayed on its way to the gateway, where no check can tell. ComputeRequestKey lets the shard
+// apply only one of its attempts.
+package changeguard
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// commandLifetime is the time that a command has to reach its leader, and to wait there for revocations.
+	commandLifetime = 5 * time.Second
+	// expiryMargin covers clock rates that differ, and the commit of a command that was proposed at its deadline.
+	expiryMargin = commandLifetime / 10
+)
+
+var errClientClosed = errors.New("the client has closed its connection")
+
+type socketKey struct{}
+
+// WithSocket returns the context of the requests that arrive on socket.
+func WithSocket(ctx context.Context, socket net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, socket)
+}
+
+// CheckClient returns an error unless the client still waits for its answer. It asks the kernel, because ctx ends only
+// once another goroutine has read the end of the stream, which after a pause of the process may be too late.
+func CheckClient(ctx context.Context) error {
+	if socket, ok := ctx.Value(socketKey{}).(net.Conn); ok && isClosedByPeer(socket) {
+		return errClientClosed
+	}
+	return ctx.Err()
+}
+
+// ComputeRequestKey returns the key of one change that a request makes, which subject identifies. It returns nil if the
+// client did not name its request, or if the catalog cannot record that yet.
+func ComputeRequestKey(ctx context.Context, directory *wire.Directory, subject ...any) []byte {
+	actor := auth.GetActor(ctx)
+	if actor == nil || actor.IdempotencyKey == "" || !directory.HasCatalogVersion(wire.CatalogVersion3) {
+		return nil
+	}
+	digest := sha256.New()
+	for _, field := range append([]any{actor.AccessKey, actor.IdempotencyKey}, subject...) {
+		fmt.Fprintf(digest, "%q", fmt.Sprint(field))
+	}
+	return digest.Sum(nil)
+}
+
+// Deadline is the time from which a leader refuses a command.
+type Deadline struct {
+	// LeaderTime is nil in the zero Deadline, which a leader never refuses.
+	LeaderTime *wire.LeaderTime
+	expiresAt  time.Time
+}
+
+// NewDeadline takes a reading of the leader's clock that has already arrived, or nil.
+func NewDeadline(reading *wire.LeaderTime) Deadline {
+	if reading == nil {
+		return Deadline{}
+	}
+	return Deadline{
+		LeaderTime: &wire.LeaderTime{TermId: reading.TermId, ElapsedMs: reading.ElapsedMs + commandLifetime.Milliseconds()},
+		expiresAt:  time.Now().Add(commandLifetime + expiryMargin),
+	}
+}
+
+// WaitForExpiry returns once the leader refuses the command, or ctx ends. It precedes the answer to a client whose
+// command may still be on its way.
+func (d Deadline) WaitForExpiry(ctx context.Context) {
+	if d.LeaderTime != nil {
+		syncutil.Sleep(ctx, time.Until(d.expiresAt))
+	}
+}

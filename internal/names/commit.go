@@ -1,0 +1,169 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// maxQueuedCancellations bounds each shard's queue. The sweep removes the references that do not fit.
+	maxQueuedCancellations    = 4096
+	cancellationRetryInterval = 500 * time.Millisecond
+)
+
+// hasCatalogVersion3 requires that listShards has succeeded.
+func (s *Store) hasCatalogVersion3() bool {
+	return s.getDirectory().HasCatalogVersion(wire.CatalogVersion3)
+}
+
+// getDirectory requires that listShards has succeeded, so that it does not wait.
+func (s *Store) getDirectory() *wire.Directory {
+	directory, _ := s.config.Cluster.WaitForDirectory(s.ctx) // It fails only before the first directory.
+	return directory
+}
+
+// readFence takes the first two steps of package changeguard for a command to s.
+func (s *shard) readFence(ctx context.Context) (sequence uint64, deadline changeguard.Deadline, err error) {
+	log, result := &wire.ChangeLog{}, s.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
+	if _, err := result.decodeInto(log); err != nil {
+		return 0, deadline, err
+	}
+	if err := changeguard.CheckClient(ctx); err != nil {
+		return 0, deadline, fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+	}
+	return log.Sequence, changeguard.NewDeadline(result.leaderTime), nil
+}
+
+// sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
+// can still be proposed, unless ctx has ended. Before catalog version 3 it calls send once, with a nil sequence.
+func (s *Store) sendFenced(ctx context.Context, shard *shard,
+	send func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
+) (*wire.NameResult, error) {
+	if !s.hasCatalogVersion3() {
+		if err := changeguard.CheckClient(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+		}
+		return send(nil, nil)
+	}
+	for startedAt := time.Now(); ; {
+		sequence, deadline, err := shard.readFence(ctx)
+		if err != nil {
+			return nil, err
+		}
+		result, err := send(&sequence, deadline.LeaderTime)
+		if err == nil {
+			return result, nil
+		}
+		if link.GetCode(err) != link.CodeAborted || time.Since(startedAt) > callTimeout {
+			deadline.WaitForExpiry(ctx)
+			return nil, err
+		}
+	}
+}
+
+// submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
+func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	if change.Kind == wire.ChangeName_KIND_PUT && s.config.Files != nil {
+		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
+			return result, err
+		}
+	}
+	s.logIntent(ctx, change)
+	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
+}
+
+// commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
+// fails, the reference of change.Object is released, unless the change took effect.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	name, object := Name{change.Bucket, change.Key}, change.Object
+	if change.OperationId = object.GetReference(); object == nil {
+		change.OperationId = wire.NewReference(shard.index, time.Now())
+	}
+	result, err := s.sendUntilFinal(ctx, shard, change)
+	s.logChange(ctx, change, result, err)
+	if err != nil || result.Status == wire.NameResult_STATUS_EXPIRED {
+		s.cancelChange(shard, object.GetFileId(), change.OperationId)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if result.HasReleased {
+		syncutil.Notify(shard.released)
+	}
+	switch result.Status {
+	case wire.NameResult_STATUS_OK:
+		if object != nil {
+			object.ModifiedMs = cmp.Or(result.ModifiedMs, object.ModifiedMs)
+		}
+		return result, nil
+	case wire.NameResult_STATUS_NO_OBJECT:
+		return nil, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.MayLackNames)
+	case wire.NameResult_STATUS_NO_UPLOAD:
+		return nil, confirmAbsence(newNoUploadError(name, change.UploadId), result.MayLackNames)
+	case wire.NameResult_STATUS_CONDITION_FAILED:
+		return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
+	}
+	return nil, fmt.Errorf("%w: shard %d answered %v; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, shard.index, result.Status)
+}
+
+// sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
+func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	object := change.Object
+	isNewVersion := object != nil && object.ModifiedMs == 0
+	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
+		object.GetSha256(), object.GetOffset(), object.GetSize(), change.Condition.GetEntityTag(), len(change.SourceReference))
+	for attempt := range uint32(maxAttempts) {
+		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+			if change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline; isNewVersion {
+				object.ModifiedMs = time.Now().UnixMilli()
+			}
+			return s.submitChange(ctx, shard, change)
+		})
+		switch result.GetStatus() {
+		case wire.NameResult_STATUS_OVERTAKEN:
+		case wire.NameResult_STATUS_BUCKET_INACTIVE:
+			if err := s.activateBucket(ctx, shard, change.Bucket); err != nil {
+				return nil, err
+			}
+		default:
+			return result, err
+		}
+	}
+	return nil, newContentionError(Name{change.Bucket, change.Key})
+}
+
+// cancelChange releases a reference in the background, unless a name has taken it. fileID is nil for a change without an object.
+func (s *Store) cancelChange(nameShard *shard, fileID, operationID []byte) {
+	if s.hasCatalogVersion3() {
+		select {
+		case nameShard.cancellations <- &wire.FileReference{FileId: fileID, Reference: operationID}:
+		default:
+		}
+	}
+}
+
+func (s *Store) sendCancellations(shard *shard) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case entry := <-shard.cancellations:
+			command := &wire.NameCommand{Command: &wire.NameCommand_CancelChange{CancelChange: entry}}
+			result, err := shard.applyCommand(s.ctx, command)
+			for err != nil && syncutil.Sleep(s.ctx, cancellationRetryInterval) {
+				result, err = shard.applyCommand(s.ctx, command)
+			}
+			if result.GetHasReleased() {
+				syncutil.Notify(shard.released)
+			}
+		}
+	}
+}

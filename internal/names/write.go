@@ -1,0 +1,131 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// objectWrite gives a key, or a part of an upload, its content. Every operation that reports such content as stored
+// ends with writeObject, so each has committed a reference of its own, even to a name that was there already: after a
+// restore, that name's reference may be on no file.
+type objectWrite struct {
+	// change has the new object, without its reference.
+	change *wire.ChangeName
+	// upload has the content to store. It is nil if the object names a stored file.
+	upload *gateway.Upload
+	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
+	// the current object or nil, and must refuse one with other content. An object that it accepts keeps its description.
+	checkExisting func(existing *Object) error
+}
+
+func newPutChange(name Name, object *Object, condition *Condition) *wire.ChangeName {
+	return &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, Object: object, Condition: condition}
+}
+
+// writeObject returns the object that was committed. It fails with gateway.ErrNotFound if there is no upload, and the
+// file was deleted.
+func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *wire.NameResult, error) {
+	name := Name{write.change.Bucket, write.change.Key}
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if object, upload := write.change.Object, write.upload; upload != nil {
+		fileID := s.config.Key.ComputeFileID(upload.SHA256)
+		object.Sha256, object.FileId, object.Size, object.FileSize = bytes.Clone(upload.SHA256[:]), fileID[:], upload.Size, upload.Size
+	}
+	if err := write.applyLimits(ctx); err != nil {
+		return nil, nil, err
+	}
+	for range maxAttempts {
+		change, err := s.planChange(ctx, shard, write)
+		if err == nil {
+			err = s.addReference(ctx, shard, change.Object, write.upload)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		result, err := s.commitChange(ctx, shard, change)
+		if err == nil {
+			return change.Object, result, nil
+		}
+		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
+			return nil, nil, err
+		}
+	}
+	return nil, nil, newContentionError(name)
+}
+
+// planChange returns the change that executes write on the key's current state.
+func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite) (*wire.ChangeName, error) {
+	if write.checkExisting == nil {
+		return write.change, nil
+	}
+	change, existing := proto.CloneOf(write.change), &Object{}
+	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+	if !change.IsObjectChange() {
+		key = wire.MakePartKey(change.UploadId, change.PartNumber)
+	}
+	if isFound, err := shard.readRecord(ctx, key, existing); err != nil {
+		return nil, err
+	} else if !isFound {
+		change.Condition = &Condition{IsAbsent: true}
+		return change, write.checkExisting(nil)
+	}
+	if err := write.checkExisting(existing); err != nil {
+		return nil, err
+	}
+	// Concurrent equal writes change only the reference, so the first condition holds for all of them.
+	if change.Condition = (&Condition{IsEqual: true}); !s.hasCatalogVersion3() {
+		change.Condition = &Condition{Reference: existing.Reference}
+	}
+	if completed := change.Object; completed.UploadId != "" {
+		existing.UploadId, existing.CompletionDigest = completed.UploadId, completed.CompletionDigest
+	}
+	change.Object = existing
+	return change, nil
+}
+
+// addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
+func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload) error {
+	startedAt := time.Now()
+	object.Reference = wire.NewReference(nameShard.index, startedAt)
+	if upload == nil {
+		entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
+		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
+		if err != nil {
+			s.cancelChange(nameShard, object.FileId, object.Reference)
+		} else if result.Status != wire.NameResult_STATUS_OK {
+			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
+		}
+		return err
+	}
+	_, err := s.config.Files.Store(ctx, upload, object.Reference)
+	if errors.Is(err, gateway.ErrRefused) {
+		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
+	}
+	if err != nil || time.Since(startedAt) <= s.maxReferenceAge {
+		return err
+	}
+	// The sweep may abort a reference this old, so the name gets a new one.
+	defer s.cancelChange(nameShard, object.FileId, object.Reference)
+	if err = s.addReference(ctx, nameShard, object, nil); errors.Is(err, gateway.ErrNotFound) {
+		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
+	}
+	return err
+}
+
+// getFileShard requires that listShards has succeeded.
+func (s *Store) getFileShard(entry *wire.FileReference) *shard {
+	shards := *s.shards.Load()
+	return shards[wire.GetFileShard(crypt.FileID(entry.FileId), uint32(len(shards)))]
+}
