@@ -37,12 +37,14 @@ type write struct {
 	target record
 	// received parts are either written to target's extent or equal to the stored copy's.
 	received, written bitmap
-	missingCount      int64
-	activeCount       int
-	syncEpoch         uint64
-	lastPartTime      time.Time
-	done              chan struct{}
-	err               error
+	// unwrittenBytes is the write's share of the store's unwrittenBytes.
+	unwrittenBytes int64
+	missingCount   int64
+	activeCount    int
+	syncEpoch      uint64
+	lastPartTime   time.Time
+	done           chan struct{}
+	err            error
 }
 
 type bitmap []byte
@@ -161,6 +163,7 @@ func (p *pack) appendPart(target record, writerID uint64, offset int64, payload 
 		w.missingCount--
 		if isWritten {
 			w.written.add(part)
+			p.releaseUnwrittenBytes(w, int64(len(payload)))
 		}
 	}
 	missingCount := w.missingCount
@@ -229,7 +232,7 @@ func (p *pack) endPart(w *write, offset int64, isFinished bool, err error) {
 	if isFinished && err == nil && w.target.size > wire.PartSize {
 		p.finishedParts = append(p.finishedParts[max(0, len(p.finishedParts)-maxFinishedParts+1):], finishedPart{w.key, offset})
 	}
-	if isFinished || (err != nil && w.activeCount == 0) {
+	if isFinished || (w.activeCount == 0 && (err != nil || p.writes[w.key] != w)) {
 		p.unregisterWrite(w)
 	}
 	if err != nil && w.target.offset != 0 {
@@ -243,11 +246,21 @@ func (p *pack) unregisterWrite(w *write) {
 		delete(p.writes, w.key)
 		p.store.writeCount.Add(-1)
 	}
+	p.releaseUnwrittenBytes(w, w.unwrittenBytes)
+}
+
+// releaseUnwrittenBytes ends the reservation of disk space that a write has filled or no longer needs. It requires mu.
+func (p *pack) releaseUnwrittenBytes(w *write, byteCount int64) {
+	byteCount = min(byteCount, w.unwrittenBytes)
+	w.unwrittenBytes -= byteCount
+	p.store.unwrittenBytes.Add(-byteCount)
 }
 
 // discardWrites requires mu.
 func (p *pack) discardWrites() {
-	p.store.writeCount.Add(-int64(len(p.writes)))
+	for _, w := range p.writes {
+		p.unregisterWrite(w)
+	}
 	p.writes = nil
 }
 
@@ -284,8 +297,14 @@ func (p *pack) getTarget(w *write) record {
 	return w.target
 }
 
-// allocateExtents reserves adjacent extents for the writes that have none.
+// allocateExtents reserves adjacent extents for writes that have none, or does nothing for one write that has.
 func (p *pack) allocateExtents(writes ...*write) error {
+	// Concurrent parts of one file must not each reserve its space.
+	p.allocateMu.Lock()
+	defer p.allocateMu.Unlock()
+	if p.getTarget(writes[0]).offset != 0 {
+		return nil
+	}
 	var size int64
 	for _, w := range writes {
 		size += w.target.getExtentSize() // The size never changes, so it needs no lock.
@@ -293,17 +312,19 @@ func (p *pack) allocateExtents(writes ...*write) error {
 	if err := p.store.reserveBytes(size); err != nil {
 		return err
 	}
-	defer p.store.usedBytes.Add(-size) // The reservation ends once the pack's size includes the extents.
+	defer p.store.releaseBytes(size) // The pack's size and the writes then include the extents.
 	if err := p.createFile(); err != nil {
+		return err
+	}
+	if err := p.withFile(p.checkFileSize); err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, w := range writes {
-		if w.target.offset == 0 {
-			w.target.offset = p.size
-			p.setSize(p.size + w.target.getExtentSize())
-		}
+		w.target.offset, w.unwrittenBytes = p.size, w.target.getExtentSize()
+		p.store.unwrittenBytes.Add(w.unwrittenBytes)
+		p.setSize(p.size + w.target.getExtentSize())
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (c *compaction) run(ctx context.Context, path string) (err error) {
 	}
 	p.writeMu.Lock()
 	defer p.writeMu.Unlock()
-	if err := p.withFile(p.checkUnchanged); err != nil {
+	if err := p.checkReplaceable(); err != nil {
 		return err
 	}
 	if err := c.copyEntries(ctx); err != nil {
@@ -108,7 +108,10 @@ func (c *compaction) copyEntries(ctx context.Context) error {
 	if fileEpoch != c.fileEpoch {
 		return errFileReplaced
 	}
-	slices.SortFunc(entries, func(left, right record) int { return cmp.Compare(left.offset, right.offset) })
+	slices.SortFunc(entries, func(left, right record) int {
+		// Damaged copies go first, so that one that stays unreadable ends the compaction early.
+		return cmp.Or(cmp.Compare(right.kind, left.kind), cmp.Compare(left.offset, right.offset))
+	})
 	for _, entry := range entries {
 		if !hasExtent(entry) || c.newOffsets[entry.offset] != 0 {
 			continue
@@ -142,18 +145,13 @@ func (c *compaction) copyUnfinishedFiles(ctx context.Context) error {
 	return nil
 }
 
-// copyRange copies bytes of an extent. A read error ends the compaction, unless the copy is known to be damaged.
+// copyRange copies bytes of an extent. Any read error ends the compaction, because the bytes may be readable later.
 func (c *compaction) copyRange(ctx context.Context, extent record, offset, length int64) error {
 	p, shift := c.pack, c.newOffsets[extent.offset]-extent.offset
 	for end := offset + length; offset < end; offset += scanSize {
 		buffer := c.buffer[:min(scanSize, end-offset)]
 		p.fileMu.RLock()
-		err := p.withFile(func(file File) error {
-			if err := readPadded(file, buffer, offset); extent.kind != kindDamaged {
-				return err
-			}
-			return nil
-		})
+		err := p.withFile(func(file File) error { return readPadded(file, buffer, offset) })
 		p.fileMu.RUnlock()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -17,6 +18,11 @@ const (
 	// scanSize is the read length of scrubbing and compaction.
 	scanSize = 4 * chunkSize
 )
+
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+// isDamage reports whether a read found wrong or missing bytes. Any other error says nothing about the stored bytes.
+func isDamage(err error) bool { return errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF) }
 
 func countChunks(size int64) int64 { return (size + chunkSize - 1) / chunkSize }
 
@@ -68,18 +74,20 @@ func (r *record) readChunks(file io.ReaderAt, buffer []byte, offset int64) error
 		return err
 	}
 	if !slices.Equal(table, r.computeChecksums(buffer, offset)) {
-		return fmt.Errorf("checksum mismatch in bytes %d to %d", offset, offset+int64(len(buffer)))
+		return fmt.Errorf("%w in bytes %d to %d", errChecksumMismatch, offset, offset+int64(len(buffer)))
 	}
 	return nil
 }
 
-// verifyExtent reads and verifies the whole file.
-func (r *record) verifyExtent(file io.ReaderAt) error {
+// verifyExtent reads and verifies the whole file. An error means that its state is unknown.
+func (r *record) verifyExtent(file io.ReaderAt) (isIntact bool, err error) {
 	buffer := make([]byte, min(r.size, scanSize))
 	for offset := int64(0); offset < r.size; offset += scanSize {
-		if err := r.readChunks(file, buffer[:min(scanSize, r.size-offset)], offset); err != nil {
-			return err
+		if err := r.readChunks(file, buffer[:min(scanSize, r.size-offset)], offset); isDamage(err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
 		}
 	}
-	return nil
+	return true, nil
 }

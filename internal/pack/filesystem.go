@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
@@ -14,7 +15,7 @@ import (
 type FileSystem interface {
 	// Create creates a file for reading and writing, and fails if path exists.
 	Create(path string) (File, error)
-	// Open opens an existing file for reading and writing.
+	// Open opens an existing file for reading and, if that is permitted, for writing.
 	Open(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
@@ -47,7 +48,57 @@ func (OSFileSystem) Create(path string) (File, error) {
 }
 
 // Open implements FileSystem.
-func (OSFileSystem) Open(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
+func (OSFileSystem) Open(path string) (File, error) {
+	file, writeErr := openOSFile(path, os.O_RDWR)
+	if !IsReadOnly(writeErr) && !errors.Is(writeErr, fs.ErrPermission) {
+		return file, writeErr
+	}
+	file, err := openOSFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file, path}, nil
+}
+
+// readOnlyFile is a file that could not be opened for writing. Each change opens it again, and so either fails with the
+// cause or succeeds once that is gone.
+type readOnlyFile struct {
+	File
+	path string
+}
+
+func (f readOnlyFile) withWritableFile(use func(File) error) error {
+	file, err := openOSFile(f.path, os.O_RDWR)
+	if err != nil {
+		return err
+	}
+	if err = f.CheckLinked(); err == nil {
+		err = use(file)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (f readOnlyFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {
+	err = f.withWritableFile(func(file File) (err error) {
+		byteCount, err = file.WriteAt(data, offset)
+		return err
+	})
+	return byteCount, err
+}
+
+// Sync also syncs the first descriptor, to which Linux reports the write-back errors since it was opened.
+func (f readOnlyFile) Sync() error {
+	return f.withWritableFile(func(file File) error {
+		if err := file.Sync(); err != nil || runtime.GOOS != "linux" {
+			return err
+		}
+		return f.File.Sync()
+	})
+}
+
+func (f readOnlyFile) PunchHole(offset, length int64) error {
+	return f.withWritableFile(func(file File) error { return file.PunchHole(offset, length) })
+}
 
 // Rename implements FileSystem.
 func (OSFileSystem) Rename(oldPath, newPath string) error { return fsutil.Rename(oldPath, newPath) }

@@ -10,3 +10,6 @@ import (
 
 // IsDiskFull reports whether err is due to a lack of disk space.
 func IsDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// IsReadOnly reports whether err is due to a read-only file system.
+func IsReadOnly(err error) bool { return errors.Is(err, unix.EROFS) }

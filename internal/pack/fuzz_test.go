@@ -25,7 +25,8 @@ func FuzzPack(fuzz *testing.F) {
 	}
 	fuzz.Add([]byte{})
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := inspectPack(bytes.NewReader(data), testVolume, readIndexCopy(bytes.NewReader(data), testVolume)); err != nil {
+		saved, _ := readIndexCopy(bytes.NewReader(data), testVolume)
+		if _, err := inspectPack(bytes.NewReader(data), testVolume, saved); err != nil {
 			return
 		}
 		f, added := newFixture(t), makeFile(1000, 1000, 100)

@@ -43,7 +43,7 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
 	return &wire.PeerHealth{
 		Serving:          isServing,
-		Accepting:        isServing && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
+		Accepting:        isServing && !s.isReadOnly.Load() && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
 		UsedBytes:        s.usedBytes.Load(),
 		InventoryVersion: s.inventoryVersion.Load(),
 	}
@@ -58,19 +58,34 @@ func (s *Store) isNearQuota() bool {
 	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
 }
 
-// reserveBytes adds size to usedBytes, or fails with CodeFull.
+// reserveBytes adds size to usedBytes and unwrittenBytes, or fails with CodeFull.
 func (s *Store) reserveBytes(size int64) error {
 	if s.isLoading() {
 		return errIndexNotLoaded
 	}
+	s.reserveMu.Lock()
+	defer s.reserveMu.Unlock()
 	if err := s.checkFreeBytes(size); err != nil {
 		return err
 	}
-	if usedBytes, quotaBytes := s.usedBytes.Add(size), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes > quotaBytes {
-		s.usedBytes.Add(-size)
-		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes-size, quotaBytes)
+	if usedBytes, quotaBytes := s.usedBytes.Load(), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes+size > quotaBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes, quotaBytes)
 	}
+	s.usedBytes.Add(size)
+	s.unwrittenBytes.Add(size)
 	return nil
+}
+
+func (s *Store) releaseBytes(size int64) {
+	s.usedBytes.Add(-size)
+	s.unwrittenBytes.Add(-size)
+}
+
+// getAvailableBytes returns the disk's free space, less what the unfinished files will fill.
+func (s *Store) getAvailableBytes() (int64, error) {
+	unwrittenBytes := s.unwrittenBytes.Load() // Read first, so that a concurrent part is never omitted from both.
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	return freeBytes - unwrittenBytes, err
 }
 
 // checkFreeBytes asks a disk that is far from full only once for each maxUncheckedBytes.
@@ -79,7 +94,7 @@ func (s *Store) checkFreeBytes(size int64) error {
 	if s.uncheckedBytes.Add(-size) >= 0 {
 		return nil
 	}
-	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	freeBytes, err := s.getAvailableBytes()
 	keptFreeBytes := s.keptFreeBytes.Load()
 	if err == nil && freeBytes < size+keptFreeBytes {
 		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, keptFreeBytes)
@@ -124,7 +139,7 @@ func (s *Store) runProbes(ctx context.Context) {
 		}
 		probeTime = time.Now()
 		err := s.checkDirectory()
-		isReplaced := err != nil && s.hasProbeFile()
+		isReplaced := err != nil && s.hasStoreFiles()
 		if isReplaced && wasReplaced {
 			syncutil.Notify(s.replaced)
 		}
@@ -134,10 +149,10 @@ func (s *Store) runProbes(ctx context.Context) {
 		if isSuspect := s.hasRecentError.Swap(false) || s.isFailing.Load(); isSuspect || probeTime.After(syncTime) {
 			syncTime = probeTime.Add(syncProbeInterval)
 			if isSuspect || !s.isIdle() {
-				err = s.probeDisk()
+				err = s.checkDisk()
 			}
 			if err == nil {
-				err = s.findDeletedPacks()
+				err = s.findChangedPacks()
 			}
 			s.setFailing(err)
 		}
@@ -156,9 +171,9 @@ func (s *Store) runProbes(ctx context.Context) {
 // path. The store never uses that directory; the caller may close it and open a new one.
 func (s *Store) Replaced() <-chan struct{} { return s.replaced }
 
-func (s *Store) hasProbeFile() bool {
+func (s *Store) hasStoreFiles() bool {
 	names, err := s.fileSystem.ListDirectory(s.directory)
-	return err == nil && slices.Contains(names, probeFileName)
+	return err == nil && slices.ContainsFunc(names, isStoreFile)
 }
 
 // openProbeFile opens the file whose identity stands for the directory's.
@@ -174,14 +189,30 @@ func (s *Store) openProbeFile() error {
 	return err
 }
 
+// checkDisk returns an error if the disk is failing. A read-only disk is not, as long as its reads succeed.
+func (s *Store) checkDisk() error {
+	err := s.probeDisk()
+	if wasReadOnly := s.isReadOnly.Swap(IsReadOnly(err)); IsReadOnly(err) && !wasReadOnly {
+		s.logger.Error("disk is read-only, so the peer takes and removes no copies", "directory", s.directory, "error", err)
+	}
+	if IsReadOnly(err) && !slices.ContainsFunc(s.listRegisteredPacks(), (*pack).hasReadErrors) {
+		return nil
+	}
+	return err
+}
+
 // probeDisk writes, syncs and reads one slot. A full disk is not a failing one.
 func (s *Store) probeDisk() (err error) {
+	s.probeMu.Lock()
+	defer s.probeMu.Unlock()
 	if s.probeFile.Load() == nil {
 		err = s.openProbeFile()
 	}
 	if err == nil {
 		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
-		err = errors.Join(writeAt(file, buffer, 0), file.Sync(), readPadded(file, buffer, 0))
+		if err = writeAt(file, buffer, 0); err == nil {
+			err = errors.Join(file.Sync(), readPadded(file, buffer, 0))
+		}
 	}
 	if IsDiskFull(err) {
 		return nil
@@ -189,8 +220,9 @@ func (s *Store) probeDisk() (err error) {
 	return err
 }
 
-// findDeletedPacks reads only the directory, which the operating system caches.
-func (s *Store) findDeletedPacks() error {
+// findChangedPacks has the packs reloaded that another program has deleted or put back. It reads only the directory and
+// file attributes, which the operating system caches.
+func (s *Store) findChangedPacks() error {
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err != nil {
 		return err
@@ -202,7 +234,35 @@ func (s *Store) findDeletedPacks() error {
 			p.verifyIndex()
 		}
 	}
+	for _, name := range names {
+		if volumeID, ok := parsePackName(name); ok && !s.isLoading() {
+			s.getOrCreatePack(volumeID).findReturnedFile()
+		}
+	}
 	return nil
+}
+
+// findReturnedFile fails a pack without copies if its file has bytes that the store did not write.
+func (p *pack) findReturnedFile() {
+	if !p.writeMu.TryRLock() {
+		return
+	}
+	defer p.writeMu.RUnlock()
+	p.mu.Lock()
+	isEmpty := p.failure == nil && len(p.writes) == 0 && !slices.ContainsFunc(p.entries, hasExtent)
+	p.mu.Unlock()
+	if !isEmpty {
+		return
+	}
+	p.lockCommits() // createFile holds it until the size includes the new file.
+	defer p.unlockCommits()
+	// A cached handle may be that of a replaced file.
+	if file, err := p.store.fileSystem.Open(p.path); err == nil {
+		if err := p.checkFileSize(file); errors.Is(err, fs.ErrNotExist) {
+			p.setFailure(err)
+		}
+		_ = file.Close()
+	}
 }
 
 // updateFreeSpace also recreates the reserve file once there is room for it.

@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -21,15 +22,15 @@ func getIndexCopyPath(packPath string) string {
 	return strings.TrimSuffix(packPath, packSuffix) + indexCopySuffix
 }
 
-// readIndexCopy returns the intact records of a pack's index copy, or none if the file cannot be read.
-func readIndexCopy(file io.ReaderAt, volumeID uint64) (records []record) {
-	data, _ := io.ReadAll(io.NewSectionReader(file, 0, maxIndexCopyBytes)) // The slots before an error are usable.
+// readIndexCopy returns the intact records of a pack's index copy. With an error, it returns those before it.
+func readIndexCopy(file io.ReaderAt, volumeID uint64) (records []record, err error) {
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, maxIndexCopyBytes))
 	for offset := 0; offset+slotSize <= len(data); offset += slotSize {
 		if r, ok := parseRecord(data[offset:], volumeID, int64(offset)); ok {
 			records = append(records, r)
 		}
 	}
-	return records
+	return records, err
 }
 
 // listRecords returns the content of the index's copy.
@@ -39,20 +40,25 @@ func (x *index) listRecords() []record {
 
 // restoreRecords adds what the index lacks from its copy, and reports whether there was anything. Without a drop a file's
 // entry only advances, so an old record has no effect. A copy is added only if its extent passes verification.
-func (x *index) restoreRecords(saved []record, isIntact func(record) bool) (isChanged bool) {
+func (x *index) restoreRecords(saved []record, packFile io.ReaderAt) (isChanged bool, err error) {
 	var fences index
 	for _, r := range saved {
 		fences.applyFences(r)
 	}
 	if x.hasDrop && !fences.isDropped(x.droppedPlacement) {
-		return false // The records precede a drop.
+		return false, nil // The records precede a drop.
 	}
 	for _, r := range saved {
 		entry := x.findEntry(r.fileID)
 		switch {
 		case r.kind == kindFence && r.size != 0 && !x.isDropped(uint32(r.generation)):
 		case r.kind == kindRemoved:
-		case hasExtent(r) && r.generation > entry.generation && isIntact(r):
+		case hasExtent(r) && r.generation > entry.generation:
+			if isIntact, err := r.verifyExtent(packFile); err != nil {
+				return false, err
+			} else if !isIntact {
+				continue
+			}
 			r.kind = kindCopy
 		default:
 			continue
@@ -60,25 +66,25 @@ func (x *index) restoreRecords(saved []record, isIntact func(record) bool) (isCh
 		_, ok := x.applyRecord(r)
 		isChanged = isChanged || ok
 	}
-	return isChanged
+	return isChanged, nil
 }
 
-// restoreIndex completes the index that load has read. It reports whether that lacked records, and whether the index
-// copy is current.
-func (p *pack) restoreIndex(loaded *index) (isChanged, isCopyCurrent bool) {
+// restoreIndex completes the index of content from its copy. An I/O error of that copy matters only if the pack's own
+// index may lack records.
+func (p *pack) restoreIndex(content *packContent, packFile io.ReaderAt) error {
+	var saved []record
 	file, err := p.store.fileSystem.Open(getIndexCopyPath(p.path))
-	if err != nil {
-		return false, false
+	if err == nil {
+		saved, err = readIndexCopy(file, p.volumeID)
+		_ = file.Close()
 	}
-	defer file.Close()
-	saved := readIndexCopy(file, p.volumeID)
-	isChanged = loaded.restoreRecords(saved, func(r record) bool {
-		return p.withFile(func(file File) error { return r.verifyExtent(file) }) == nil
-	})
-	if isChanged {
-		p.store.logger.Warn("pack index is damaged, and was completed from its copy", "path", p.path)
+	_, isSalvaging := packFile.(zeroFillingReader)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && content.log.mayLackRecords() && !isSalvaging {
+		return err
 	}
-	return isChanged, slices.Equal(saved, loaded.listRecords())
+	content.isRestored, err = content.restoreRecords(saved, packFile)
+	content.isCopyCurrent = slices.Equal(saved, content.listRecords())
+	return err
 }
 
 // noteIndexChange requires mu.

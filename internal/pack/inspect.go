@@ -40,10 +40,10 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 		}
 		var saved []record
 		if indexCopy, err := os.Open(getIndexCopyPath(file.Name())); err == nil {
-			saved = readIndexCopy(indexCopy, volumeID)
+			saved, _ = readIndexCopy(indexCopy, volumeID) // The records before an error are usable.
 			_ = indexCopy.Close()
 		}
-		found, err := inspectPack(file, volumeID, saved)
+		found, err := inspectPack(zeroFillingReader{file}, volumeID, saved)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
 		}
@@ -64,13 +64,17 @@ func inspectPack(file io.ReaderAt, volumeID uint64, saved []record) ([]CopyStatu
 		var copies []CopyStatus
 		hasNewFailure := false
 		loaded := buildIndex(log.records)
-		loaded.restoreRecords(saved, func(r record) bool { return r.verifyExtent(file) == nil })
+		if _, err := loaded.restoreRecords(saved, file); err != nil {
+			return nil, err
+		}
 		for _, entry := range loaded.entries {
 			if !hasExtent(entry) {
 				continue
 			}
 			if _, isVerified := isIntact[entry.offset]; !isVerified {
-				isIntact[entry.offset] = entry.verifyExtent(file) == nil
+				if isIntact[entry.offset], err = entry.verifyExtent(file); err != nil {
+					return nil, err
+				}
 				hasNewFailure = hasNewFailure || !isIntact[entry.offset]
 			}
 			copies = append(copies, CopyStatus{FileID: entry.fileID, Intact: isIntact[entry.offset]})

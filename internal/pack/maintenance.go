@@ -12,7 +12,7 @@ import (
 
 const (
 	maintenanceInterval = time.Second
-	// retryInterval is the delay after a failed reload or compaction.
+	// retryInterval is the delay after failed maintenance, and the first delay of a backoff.
 	retryInterval = 10 * time.Second
 	// writeTimeout ends a partial write that receives no part.
 	writeTimeout = 2 * time.Minute
@@ -34,6 +34,8 @@ const (
 type pendingWork struct {
 	garbageTime      time.Time // when the oldest garbage arose; zero if there is none
 	retryTime        time.Time
+	reload           backoff // of a salvaged pack
+	compaction       backoff // after a failure that is not due to a full disk
 	needsPunch       bool
 	needsRewrite     bool // the index on disk is damaged
 	hasUnsavedDamage bool
@@ -89,9 +91,10 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 		}
 	}
 	hasWrites, failure, idleTime := len(p.writes) > 0, p.failure, time.Since(p.lastWriteTime)
-	isWaiting := time.Now().Before(p.pendingWork.retryTime)
+	isWaiting := p.isWaiting()
 	p.mu.Unlock()
 
+	hasReadErrors := !p.isStaged && p.retryFailedReads(ctx)
 	var err error
 	switch {
 	case p.isStaged && (failure != nil || idleTime > stagingTimeout):
@@ -115,12 +118,17 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 		isPending, err = isPending || isCopyPending, cmp.Or(err, copyErr)
 	}
 	if err != nil && ctx.Err() == nil {
-		p.store.logger.Warn("pack maintenance failed", "path", p.path, "retry_in", retryInterval, "error", err)
+		p.store.logger.Warn("pack maintenance failed", "path", p.path, "error", err)
 		p.mu.Lock()
 		p.pendingWork.retryTime = time.Now().Add(retryInterval)
 		p.mu.Unlock()
 	}
-	return isPending || hasWrites || err != nil
+	return isPending || hasWrites || hasReadErrors || err != nil
+}
+
+// isWaiting reports whether failed maintenance must not be repeated yet. It requires mu.
+func (p *pack) isWaiting() bool {
+	return time.Now().Before(p.pendingWork.retryTime) || p.pendingWork.reload.isWaiting()
 }
 
 func (p *pack) reload() error {
@@ -130,10 +138,15 @@ func (p *pack) reload() error {
 		return err
 	}
 	p.needsDirectorySync = true
-	if err := p.syncDirectory(); err != nil {
+	if err := p.syncDirectory(); err != nil && !IsReadOnly(err) {
 		return err
 	}
 	if err := p.load(); err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.isSalvaged && len(p.listGenerations()) > 0 {
+			p.pendingWork.reload.recordFailure()
+		}
 		return err
 	}
 	p.store.inventoryVersion.Add(1)
@@ -238,11 +251,16 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 		return false, nil
 	}
 	delay := time.Duration(liveBytes/compactionBytesPerSecond) * time.Second
-	if unfinishedBytes > maxRelocatedBytes || (garbageBytes < liveBytes && time.Since(pending.garbageTime) < delay) {
+	if pending.compaction.isWaiting() || unfinishedBytes > maxRelocatedBytes || (garbageBytes < liveBytes && time.Since(pending.garbageTime) < delay) {
 		return true, nil
 	}
-	if freeBytes, err := p.store.fileSystem.GetFreeBytes(p.store.directory); err == nil && freeBytes < liveBytes {
+	if freeBytes, err := p.store.getAvailableBytes(); err == nil && freeBytes < liveBytes {
 		return true, nil
 	}
-	return false, p.compact(ctx)
+	if err = p.compact(ctx); err != nil && !IsDiskFull(err) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.pendingWork.compaction.recordFailure()
+	}
+	return false, err
 }

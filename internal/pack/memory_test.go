@@ -31,6 +31,8 @@ type memoryFileSystem struct {
 type memoryInode struct {
 	sectors, syncedSectors map[int64][]byte
 	size, syncedSize       int64
+	// badOffset, unless 0, is one more than the offset of a byte whose read fails.
+	badOffset int64
 }
 
 func newMemoryFileSystem() *memoryFileSystem {
@@ -90,7 +92,7 @@ func (m *memoryFileSystem) losePower(random *rand.Rand) *memoryFileSystem {
 				}
 			}
 		}
-		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size}
+		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size, 0}
 	}
 	result.synced = maps.Clone(result.files)
 	return result
@@ -191,6 +193,9 @@ func (f *memoryFile) execute(operation string, action func() error) error {
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
 	err = f.execute("read", func() error {
+		if offset < f.inode.badOffset && f.inode.badOffset <= offset+int64(len(buffer)) {
+			return syscall.EIO
+		}
 		byteCount = int(max(0, min(int64(len(buffer)), f.inode.size-offset)))
 		f.fileSystem.readBytes += int64(byteCount)
 		clear(buffer[:byteCount])

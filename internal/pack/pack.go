@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
 
@@ -24,6 +25,8 @@ type pack struct {
 	activateMu sync.Mutex
 	// writeMu is shared by writers. Holding it exclusively freezes the pack's content.
 	writeMu sync.RWMutex
+	// allocateMu serializes the allocation of extents.
+	allocateMu sync.Mutex
 	// commitLock, a mutex that can be waited for in a select, guards log and needsDirectorySync.
 	commitLock         chan struct{}
 	log                recordLog
@@ -42,7 +45,13 @@ type pack struct {
 	syncEpoch     uint64 // counts failed syncs, each of which may have discarded any unsynced data
 	lastWriteTime time.Time
 	// failure is set while the in-memory state does not describe the file. Maintenance reloads the pack.
-	failure     error
+	failure error
+	// isSalvaged is set with failure if the index holds what was readable of the file. Its copies are served and listed.
+	isSalvaged bool
+	// incompleteFileSize is the size at which a reload last found the file incomplete, plus one.
+	incompleteFileSize int64
+	// readErrors has the copies whose last read met an I/O error. Maintenance reads them again.
+	readErrors  map[crypt.FileID]*readError
 	pendingWork pendingWork
 	// indexChangeTime is the time of the oldest change that the index copy lacks, or zero.
 	indexChangeTime time.Time
@@ -85,12 +94,30 @@ func (p *pack) withFile(use func(File) error) error {
 func (p *pack) setFailure(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.failure == nil {
+	if p.failure == nil || p.isSalvaged && errors.Is(err, fs.ErrNotExist) {
 		p.store.logger.Warn("pack is unavailable", "path", p.path, "error", err)
 		p.store.inventoryVersion.Add(1)
 	}
 	p.failure = link.Errorf(link.CodeUnavailable, "pack %s is unavailable: %v", p.path, err)
+	if errors.Is(err, fs.ErrNotExist) {
+		p.isSalvaged, p.pendingWork.reload = false, backoff{}
+	}
 	p.store.scheduleMaintenance(p)
+}
+
+// isListed reports whether the index's copies belong in inventories. It requires mu.
+func (p *pack) isListed() bool { return p.failure == nil || p.isSalvaged }
+
+// checkFileSize fails if the file has bytes beyond the last allocation, as when another program has put a file in its
+// place. A write would overwrite them. It requires writeMu.
+func (p *pack) checkFileSize(file File) error {
+	fileSize, err := file.GetSize()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil && fileSize > p.size {
+		return fmt.Errorf("%s has %d bytes, of which the store wrote at most %d: %w", p.path, fileSize, p.size, fs.ErrNotExist)
+	}
+	return err
 }
 
 // createFile creates the pack's file unless it exists. It requires writeMu.
@@ -126,73 +153,4 @@ func (p *pack) checkFile() (exists bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.size > 0, p.failure
-}
-
-// load replaces the in-memory state with the file's. It requires writeMu exclusively.
-func (p *pack) load() error {
-	p.fileMu.Lock()
-	defer p.fileMu.Unlock()
-	p.store.handles.evict(p.path)
-	log, fileSize, err := p.recoverLog()
-	if errors.Is(err, fs.ErrNotExist) {
-		log, err = &scannedLog{}, p.store.checkDirectory()
-	}
-	if err != nil {
-		p.setFailure(err)
-		return fmt.Errorf("load %s: %w", p.path, err)
-	}
-	loaded, size, isTruncated := buildIndex(log.records), int64(0), false
-	isRestored, isCopyCurrent := false, false
-	if log.blockOffsets != nil {
-		size = max(alignUp(fileSize, slotSize), log.getEndOffset())
-		isRestored, isCopyCurrent = p.restoreIndex(&loaded)
-	}
-	for i := range loaded.entries {
-		if entry := &loaded.entries[i]; hasExtent(*entry) && entry.getDataOffset()+entry.size > fileSize {
-			entry.kind, isTruncated = kindDamaged, true
-			size = max(size, entry.offset+entry.getExtentSize())
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.log, p.index, p.failure = log.recordLog, loaded, nil
-	p.setSize(size)
-	p.discardWrites()
-	p.fileEpoch++
-	p.pendingWork = pendingWork{needsRewrite: log.isDamaged || isRestored, hasUnsavedDamage: isTruncated}
-	if p.pendingWork.needsRewrite || isTruncated || p.size > p.computeLiveBytes() {
-		p.noteGarbage()
-	}
-	if !isCopyCurrent {
-		p.noteIndexChange()
-	}
-	return nil
-}
-
-// recoverLog reads the log, and syncs records above the watermark, which a killed process may have left in the page cache.
-func (p *pack) recoverLog() (*scannedLog, int64, error) {
-	file, err := p.store.fileSystem.Open(p.path)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer file.Close()
-	log, err := readLog(file, p.volumeID)
-	if err != nil {
-		return nil, 0, err
-	}
-	switch slotCount := uint64(log.nextSlot); {
-	case slotCount > log.syncedSlotCount:
-		if err = errors.Join(log.writeRecords(file, nil, nil), file.Sync()); err == nil {
-			_ = log.advance(file, 0)
-		} else if IsDiskFull(err) {
-			err = nil // The next commit erases the stale slots.
-		}
-	case slotCount < log.syncedSlotCount: // Damage removed the last records, and their slots will be reused.
-		err = errors.Join(log.advance(file, 0), file.Sync())
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	fileSize, err := file.GetSize()
-	return log, fileSize, err
 }

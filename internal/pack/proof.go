@@ -1,8 +1,6 @@
 package pack
 
 import (
-	"time"
-
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -59,7 +57,7 @@ func (p *pack) reloadIfReplaced() error {
 		return nil
 	}
 	p.mu.Lock()
-	needsReload := p.failure != nil && !time.Now().Before(p.pendingWork.retryTime)
+	needsReload := p.failure != nil && !p.isWaiting()
 	p.mu.Unlock()
 	if needsReload {
 		return p.reload()

@@ -42,9 +42,11 @@ func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byt
 	defer p.fileMu.RUnlock()
 	for {
 		p.mu.Lock()
-		entry := p.findEntry(fileID)
+		entry, failure := p.findEntry(fileID), p.failure
 		p.mu.Unlock()
-		if !hasExtent(entry) {
+		if !hasExtent(entry) && failure != nil && !p.isStaged {
+			return nil, failure
+		} else if !hasExtent(entry) {
 			return nil, link.Errorf(link.CodeNotFound, "file %s is not in volume %016x", fileID, p.volumeID)
 		}
 		if offset > entry.size {
@@ -57,15 +59,13 @@ func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byt
 			buffer = bufferpool.Get(alignedLength)
 		}
 		buffer = buffer[:alignedLength]
-		var damage error
-		if err := p.withFile(func(file File) error { damage = entry.readChunks(file, buffer, start); return nil }); err != nil {
-			return nil, err
-		}
-		if damage == nil {
+		switch err := p.withFile(func(file File) error { return entry.readChunks(file, buffer, start) }); {
+		case err == nil:
 			return buffer[offset-start : end-start], nil
-		}
-		if p.markDamaged(entry, damage) {
-			return nil, link.Errorf(link.CodeCorrupt, "file %s in volume %016x is damaged: %v", fileID, p.volumeID, damage)
+		case !isDamage(err):
+			return nil, p.noteReadError(entry, span{start, int64(alignedLength)}, err)
+		case p.markDamaged(entry, err):
+			return nil, link.Errorf(link.CodeCorrupt, "file %s in volume %016x is damaged: %v", fileID, p.volumeID, err)
 		}
 	}
 }
@@ -101,20 +101,24 @@ func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
 }
 
 func (p *pack) getInventory() *wire.VolumeInventory {
-	var generations []uint64
 	p.mu.Lock()
-	placement := p.placement
+	defer p.mu.Unlock()
+	return &wire.VolumeInventory{VolumeId: p.volumeID, Placement: p.placement, Generations: []byte(p.listGenerations())}
+}
+
+// listGenerations returns the copies that belong in an inventory. It requires mu.
+func (p *pack) listGenerations() seqset.Set {
+	var generations []uint64
 	for i := range p.entries {
-		if p.entries[i].kind == kindCopy && p.failure == nil {
+		if p.entries[i].kind == kindCopy && p.isListed() {
 			generations = append(generations, p.entries[i].generation)
 		}
 	}
-	p.mu.Unlock()
 	slices.Sort(generations)
-	return &wire.VolumeInventory{VolumeId: p.volumeID, Placement: placement, Generations: []byte(seqset.Of(generations...))}
+	return seqset.Of(generations...)
 }
 
-// ListDamagedCopies returns the generations of a volume's copies that failed verification and are still stored.
+// ListDamagedCopies returns the generations of a volume's copies that failed verification or stay unreadable, and are still stored.
 func (s *Store) ListDamagedCopies(volumeID uint64) seqset.Set {
 	var generations []uint64
 	if p := s.getPack(volumeID); p != nil {
@@ -161,7 +165,7 @@ func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResp
 	return response, nil
 }
 
-// Locate returns the intact copies of the given files, in any volume.
+// Locate returns the copies of the given files, in any volume. It includes damaged ones, whose intact chunks are readable.
 func (s *Store) Locate(encodedIDs [][]byte) (files []*wire.LocatedFile, err error) {
 	// Gateways probe a peer with an empty request, which must not wait for the disk.
 	if len(encodedIDs) == 0 {
@@ -176,7 +180,7 @@ func (s *Store) Locate(encodedIDs [][]byte) (files []*wire.LocatedFile, err erro
 	for _, p := range s.listPacks() {
 		p.mu.Lock()
 		for _, fileID := range fileIDs {
-			if entry := p.findEntry(fileID); entry.kind == kindCopy && p.failure == nil {
+			if entry := p.findEntry(fileID); hasExtent(entry) && p.isListed() {
 				files = append(files, &wire.LocatedFile{VolumeId: p.volumeID, File: makeFileEntry(entry)})
 			}
 		}

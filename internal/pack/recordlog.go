@@ -123,11 +123,17 @@ type scannedLog struct {
 	recordLog
 	records         []record
 	syncedSlotCount uint64 // according to the watermark
-	isDamaged       bool   // the header or one link of a pair is unreadable
+	isDamaged       bool   // the header or one link of a pair is invalid
+}
+
+// mayLackRecords reports whether there is a sign that damage has removed committed records.
+func (l *scannedLog) mayLackRecords() bool {
+	_, hasWatermark := parseRecord([]byte(l.watermark), l.volumeID, watermarkOffset)
+	return l.isDamaged || !hasWatermark || uint64(l.recordCount) < l.syncedSlotCount
 }
 
 // readLog reads a pack's index blocks. It reads file data only for copies above the watermark, which a power loss
-// may have torn, and omits those that fail verification.
+// may have torn, and omits those that fail verification. Any I/O error fails the call.
 func readLog(file io.ReaderAt, volumeID uint64) (*scannedLog, error) {
 	buffer := make([]byte, firstBlockOffset+getBlockSize(0))
 	if err := readPadded(file, buffer, 0); err != nil {
@@ -145,7 +151,9 @@ func readLog(file io.ReaderAt, volumeID uint64) (*scannedLog, error) {
 	block, blockOffset, firstSlot := buffer[firstBlockOffset:], int64(firstBlockOffset), 0
 	for blockIndex := 0; ; blockIndex++ {
 		log.blockOffsets = append(log.blockOffsets, blockOffset)
-		log.parseBlock(file, block, blockOffset, firstSlot)
+		if err := log.parseBlock(file, block, blockOffset, firstSlot); err != nil {
+			return nil, err
+		}
 		firstSlot += getBlockCapacity(blockIndex)
 		if blockOffset = log.parseLinks(block, blockIndex); blockOffset == 0 {
 			log.recordCount = len(log.records)
@@ -159,7 +167,7 @@ func readLog(file io.ReaderAt, volumeID uint64) (*scannedLog, error) {
 	}
 }
 
-func (l *scannedLog) parseBlock(file io.ReaderAt, block []byte, blockOffset int64, slot int) {
+func (l *scannedLog) parseBlock(file io.ReaderAt, block []byte, blockOffset int64, slot int) error {
 	for position := slotSize; position < len(block)-slotSize; position, slot = position+slotSize, slot+1 {
 		offset := blockOffset + int64(position)
 		r, ok := parseRecord(block[position:], l.volumeID, offset)
@@ -167,12 +175,17 @@ func (l *scannedLog) parseBlock(file io.ReaderAt, block []byte, blockOffset int6
 			continue
 		}
 		l.nextSlot = slot + 1
-		if uint64(slot) >= l.syncedSlotCount && r.kind == kindCopy && r.verifyExtent(file) != nil {
-			l.markStale(offset)
-			continue
+		if uint64(slot) >= l.syncedSlotCount && r.kind == kindCopy {
+			if isIntact, err := r.verifyExtent(file); err != nil {
+				return err
+			} else if !isIntact {
+				l.markStale(offset)
+				continue
+			}
 		}
 		l.records = append(l.records, r)
 	}
+	return nil
 }
 
 // parseLinks returns the offset of the next block, or 0.

@@ -58,8 +58,8 @@ func (p *pack) commitRemoval(records ...record) error {
 }
 
 // DropVolume removes a volume's copies, and durably refuses placements up to the given one.
-// It fails with CodeFenced if a higher placement has written to the volume, and with CodeConflict if it has an intact
-// copy of a generation in request.ExpectedAbsent.
+// It fails with CodeFenced if a higher placement has written to the volume, and with CodeConflict if it has a copy,
+// even a damaged one, of a generation in request.ExpectedAbsent.
 func (s *Store) DropVolume(request *wire.DropVolumeRequest) (err error) {
 	volumeID, placement := request.VolumeId, request.Placement
 	expectedAbsent, err := seqset.Parse(request.ExpectedAbsent)
@@ -87,7 +87,7 @@ func (p *pack) drop(placement uint32, expectedAbsent seqset.Set) error {
 	defer p.writeMu.Unlock()
 	p.mu.Lock()
 	packPlacement, isDropped := p.placement, p.isDropped(placement) && p.failure == nil
-	hasUnexpectedCopy := slices.ContainsFunc(p.entries, func(entry record) bool { return entry.kind == kindCopy && expectedAbsent.Contains(entry.generation) })
+	hasUnexpectedCopy := slices.ContainsFunc(p.entries, func(entry record) bool { return hasExtent(entry) && expectedAbsent.Contains(entry.generation) })
 	p.mu.Unlock()
 	if packPlacement > placement {
 		return link.Errorf(link.CodeFenced, "placement is %d; volume %016x has placement %d", placement, p.volumeID, packPlacement)

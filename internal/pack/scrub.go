@@ -82,17 +82,24 @@ func (s *scrubber) limitRate(ctx context.Context, byteCount int64) bool {
 	return syncutil.Sleep(ctx, duration)
 }
 
-// restoreCopy returns a copy to the inventory after a transient read error.
-func (p *pack) restoreCopy(entry record) {
+// restoreCopy returns a damaged copy that has passed verification to the inventory, and reports whether it did.
+func (p *pack) restoreCopy(entry record) bool {
 	p.writeMu.RLock()
 	defer p.writeMu.RUnlock()
 	if current, _ := p.findStoredCopy(entry); current != entry {
-		return
+		return false
 	}
 	entry.kind = kindVerified
-	if p.commitRecords(entry) == nil {
-		p.store.inventoryVersion.Add(1)
+	if p.commitRecords(entry) != nil {
+		// Without the record, the copy is listed until the next start.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if _, ok := p.applyRecord(entry); !ok {
+			return false
+		}
 	}
+	p.store.inventoryVersion.Add(1)
+	return true
 }
 
 // verifyIndex has a pack rewritten from memory if its index on disk is damaged.

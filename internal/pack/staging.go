@@ -1,7 +1,9 @@
 package pack
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -124,6 +126,9 @@ func (p *pack) adoptStagedFile(staged *pack, placement uint32) (isAdopted bool, 
 	if exists, failure := staged.checkFile(); err != nil || hasData || !exists || failure != nil {
 		return false, err
 	}
+	if err := p.checkReplaceable(); err != nil {
+		return false, err
+	}
 	staged.mu.Lock()
 	records = append(records, staged.selectEntries(kindDamaged)...)
 	staged.mu.Unlock()
@@ -142,6 +147,23 @@ func (p *pack) adoptStagedFile(staged *pack, placement uint32) (isAdopted bool, 
 		return true, err
 	}
 	return true, p.load()
+}
+
+// checkReplaceable fails if the pack's path has a file that the index does not describe, such as one that another
+// program has put back. It requires writeMu exclusively.
+func (p *pack) checkReplaceable() error {
+	if exists, _ := p.checkFile(); exists {
+		return p.withFile(func(file File) error { return errors.Join(p.checkUnchanged(file), p.checkFileSize(file)) })
+	}
+	file, err := p.store.fileSystem.Open(p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		_ = file.Close()
+		err = &fs.PathError{Op: "replace", Path: p.path, Err: fs.ErrExist}
+		p.setFailure(err)
+	}
+	return err
 }
 
 // replaceFile renames source to the pack's path, and runs update with mu held before any read sees the new file.

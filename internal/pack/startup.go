@@ -30,7 +30,7 @@ func (s *Store) findPacks() error {
 			s.unloadedPackCount.Add(1)
 		} else if isLeftover(name, names) {
 			if err := s.fileSystem.Remove(filepath.Join(s.directory, name)); err != nil {
-				return err
+				s.logger.Warn("a temporary file stays on disk until the next start", "error", err)
 			}
 		}
 	}
@@ -41,9 +41,14 @@ func (s *Store) findPacks() error {
 		syncedDirectory = filepath.Dir(s.directory)
 	}
 	for _, err := range []error{s.openProbeFile(), s.fileSystem.SyncDirectory(syncedDirectory)} {
-		if err != nil && !IsDiskFull(err) {
+		if IsReadOnly(err) {
+			s.isReadOnly.Store(true)
+		} else if err != nil && !IsDiskFull(err) {
 			return err
 		}
+	}
+	if file := s.probeFile.Load(); file != nil && IsReadOnly(writeAt(*file, make([]byte, slotSize), 0)) {
+		s.isReadOnly.Store(true)
 	}
 	packs := s.listRegisteredPacks()
 	for _, p := range packs[:min(len(packs), eagerPackCount)] {

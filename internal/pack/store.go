@@ -4,6 +4,7 @@
 //   - A record becomes visible, and its request succeeds, only after the record and its data are synced.
 //   - Live bytes are never overwritten, and offsets are not reused within one file.
 //   - Only Remove, DropVolume and a newer copy of the same file end a copy.
+//   - No bytes are discarded or overwritten because of an I/O error.
 //
 // Store's methods may be called concurrently. Their errors carry link codes.
 package pack
@@ -71,12 +72,17 @@ type Store struct {
 	unloadedPackCount atomic.Int64
 	loaded            chan struct{}
 
+	reserveMu             sync.Mutex           // serializes reserveBytes
+	probeMu               sync.Mutex           // serializes probeDisk
 	probeFile             atomic.Pointer[File] // nil while a full disk prevents its creation
 	usedBytes, writeCount atomic.Int64
+	// unwrittenBytes is the part of the unfinished files' extents that occupies no disk space yet.
+	unwrittenBytes atomic.Int64
 	// uncheckedBytes is what may be appended before the free space is checked again.
 	uncheckedBytes                                      atomic.Int64
 	inventoryVersion                                    atomic.Uint64
 	isFailing, hasRecentError, isLowOnSpace, hasReserve atomic.Bool
+	isReadOnly                                          atomic.Bool
 }
 
 // Open finds the packs in dataDirectory, and starts the reading of their indexes, compaction, scrubbing and disk probes.
