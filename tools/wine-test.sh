@@ -5,7 +5,9 @@ set -eu
 
 WINEPREFIX=$(mktemp -d)
 export WINEPREFIX WINEDEBUG=-all
-trap 'wineserver --wait; rm -rf "$WINEPREFIX"' EXIT
+trap 'wineserver --kill || true; wineserver --wait; rm -rf "$WINEPREFIX"' EXIT
+# A server that a test started would keep that test's output open until every other test has ended.
+wineserver --persistent
 wine wineboot --init
 
 # The Go runtime needs ProcessPrng, which Wine 8.0 lacks. SystemFunction036 (RtlGenRandom) takes the same arguments.
