@@ -165,9 +165,13 @@ Interrupting the command loses no progress: the peer continues whenever it runs.
 		if *isCancel || *isDetached {
 			return controlPeer(command, directory, change)
 		}
+		waitForRemoval, err := peer.WatchRemoval(directory)
+		if err != nil {
+			return err
+		}
 		status, err := peer.Control(command.Context(), directory, change)
 		if err == nil {
-			err = followLeave(command, directory, status.Running)
+			err = followLeave(command, directory, status.Running, waitForRemoval)
 		}
 		if errors.Is(err, context.Canceled) {
 			return fmt.Errorf("%w; the peer continues to leave whenever it runs, unless you pass --cancel", err)
@@ -180,7 +184,7 @@ Interrupting the command loses no progress: the peer continues whenever it runs.
 }
 
 // followLeave prints progress until the peer has left. It runs the peer meanwhile unless isRunning is set.
-func followLeave(command *cobra.Command, directory string, isRunning bool) error {
+func followLeave(command *cobra.Command, directory string, isRunning bool, waitForRemoval func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -206,7 +210,7 @@ func followLeave(command *cobra.Command, directory string, isRunning bool) error
 			status, err := peer.Control(ctx, directory, peer.Change{})
 			switch {
 			case errors.Is(err, peer.ErrNotEnrolled):
-				return peer.WaitForRemoval(ctx, directory)
+				return waitForRemoval(ctx)
 			case err != nil:
 				return err
 			case !status.Leaving:

@@ -105,8 +105,13 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 		if incumbent != nil && incumbent.conn == conn {
 			break
 		}
-		if err := checkIncumbent(ctx, incumbent, s, settings.heartbeatInterval); err != nil {
+		if err := checkIncumbent(ctx, incumbent, s.bootID, s.startedAt, settings.heartbeatInterval); err != nil {
 			return nil, err
+		}
+		if incumbent == nil || incumbent.bootID != s.bootID {
+			if err := h.claimIdentity(ctx, s); err != nil {
+				return nil, err
+			}
 		}
 		if isInstalled, err = h.installSession(s, incumbent, settings); err != nil {
 			return nil, err
@@ -129,22 +134,28 @@ func (p *peerHandler) checkName(name string, publicKey []byte) error {
 	return link.Errorf(link.CodeInvalid, "name is %q; expected the name in the peer's personal invitation", name)
 }
 
-// checkIncumbent returns CodeConflict when incumbent is another boot, started before challenger, and answers.
-func checkIncumbent(ctx context.Context, incumbent, challenger *session, heartbeatInterval time.Duration) error {
-	if incumbent == nil || incumbent.bootID == challenger.bootID || challenger.startedAt.Before(incumbent.startedAt) {
+// checkIncumbent returns CodeConflict when incumbent is another boot than bootID, started before startedAt, and answers.
+func checkIncumbent(ctx context.Context, incumbent *session, bootID uint64, startedAt time.Time, heartbeatInterval time.Duration) error {
+	if incumbent == nil || incumbent.bootID == bootID || startedAt.Before(incumbent.startedAt) {
 		return nil
 	}
-	probeCtx, cancel := context.WithTimeout(ctx, min(max(heartbeatInterval, minProbeTimeout), maxProbeTimeout))
-	defer cancel()
-	start := time.Now()
-	_, err := wire.Ping.Call(probeCtx, incumbent.conn, &wire.PingRequest{})
-	if ctx.Err() != nil {
+	if !isAnswering(ctx, incumbent, heartbeatInterval) || ctx.Err() != nil {
 		return ctx.Err()
-	}
-	if link.IsTransportError(err) || err != nil && incumbent.conn.GetIdleTime() >= time.Since(start) {
-		return nil
 	}
 	return link.Errorf(link.CodeConflict,
 		"peer %016x is already connected by a process that started earlier; stop one of them, or enrol with a new data directory",
 		incumbent.principal.PeerID)
+}
+
+func computeProbeTimeout(heartbeatInterval time.Duration) time.Duration {
+	return min(max(heartbeatInterval, minProbeTimeout), maxProbeTimeout)
+}
+
+// isAnswering pings a session, and reports whether its process sent anything in return.
+func isAnswering(ctx context.Context, s *session, heartbeatInterval time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, computeProbeTimeout(heartbeatInterval))
+	defer cancel()
+	start := time.Now()
+	_, err := wire.Ping.Call(ctx, s.conn, &wire.PingRequest{})
+	return err == nil || !link.IsTransportError(err) && s.conn.GetIdleTime() < time.Since(start)
 }

@@ -208,6 +208,7 @@ func TestObsoleteDataLinkIsClosed(t *testing.T) {
 		},
 		"restart": func(f *dataFixture) {
 			_ = f.homeConns[0].Close()
+			f.homeProxies[1].Pause() // The other gateway still lists the previous boot.
 			f.peer.hello.BootId++
 			f.peer.connect(f.homeProxies[0])
 		},

@@ -1,7 +1,8 @@
 // Package hub is a gateway's link side. It enrols peers, holds their connections, publishes their presence, and
 // forwards other servers' calls to them. It asks the peers of other gateways for data links, so that file bytes need no relay.
 //
-// A peer has at most one session on a hub. A hub that may have missed its peers through its own fault starts a new
+// A peer has at most one session on a hub, and hubs that reach each other keep those of only one process.
+// A hub that may have missed its peers through its own fault starts a new
 // unsettled incarnation before it reports any of them offline, so that watchers treat them as unknown.
 //
 // All methods are safe for concurrent use. GetPeer, IsLocal and the choice of a route take no lock.
@@ -110,8 +111,9 @@ func New(config Config) *Hub {
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
 	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
+	wire.ClaimIdentity.Handle(config.ServerMux, h.handleClaim)
 	wire.HandleProgramVersion(config.ServerMux)
-	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute, h.closeObsoleteDataLink)
+	h.view = presence.NewGatewayView(config.Pool, config.AdvertiseAddress, h.serverMux, h.getDirectRoute, h.handlePresenceChange)
 	return h
 }
 

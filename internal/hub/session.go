@@ -36,6 +36,8 @@ type session struct {
 	presence atomic.Pointer[wire.PeerPresence]
 	// isOverdue is true while the peer has missed a heartbeat but is not yet offline.
 	isOverdue atomic.Bool
+	// isClaiming is true while resolveDuplicate runs.
+	isClaiming atomic.Bool
 	// pingTickCount is 0 between pings. During one, it is 1 plus the number of supervisor ticks since it was sent.
 	pingTickCount atomic.Int32
 }

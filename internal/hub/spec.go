@@ -41,7 +41,7 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 	normalized := &wire.PeerSpec{
 		Name:                 spec.Name,
 		TimeZoneMinutes:      spec.TimeZoneMinutes,
-		Network:              spec.Network,
+		Network:              strings.TrimSpace(spec.Network),
 		QuotaBytes:           spec.QuotaBytes,
 		UplinkBytesPerSecond: spec.UplinkBytesPerSecond,
 	}

@@ -30,7 +30,7 @@ const (
 	maxControlConnections  = 16
 )
 
-// controlFile is written with mode 0600 at each start. A peer that stops blanks it, which keeps its disk space for a
+// controlFile is written at each start, with mode 0600 or an equivalent access list. A peer that stops blanks it, which keeps its disk space for a
 // start on a full disk.
 type controlFile struct {
 	Version       int    `json:"version"`
@@ -87,9 +87,19 @@ func (d *daemon) serveControl(ctx context.Context) error {
 	file.Address = listener.Addr().String()
 	data, _ := json.Marshal(file) // Strings and integers always encode.
 	path := filepath.Join(d.directory, controlFileName)
-	err = pack.WriteWithReserve(d.directory, func() error { return overwriteJSON(path, data) })
+	writeFile := func() error {
+		// The tokens are written only to a file that other users cannot open.
+		if err := overwriteJSON(path, nil); err != nil {
+			return err
+		}
+		if err := restrictAccess(path); err != nil {
+			return err
+		}
+		return overwriteJSON(path, data)
+	}
+	err = pack.WriteWithReserve(d.directory, writeFile)
 	if errors.Is(err, os.ErrPermission) && os.Remove(path) == nil { // Another user ran the peer last.
-		err = overwriteJSON(path, data)
+		err = writeFile()
 	}
 	if err != nil {
 		return err

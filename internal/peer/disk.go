@@ -57,8 +57,9 @@ func (d *daemon) getReserveBytes(settings *Settings) int64 {
 }
 
 // watchDirectory stops the daemon when its path leads to other files with the same identity, as after a drive was
-// mounted again as another device.
-func (d *daemon) watchDirectory(ctx context.Context) {
+// mounted again as another device. If the directory had no identity at the start, as when its drive was not mounted yet,
+// any identity of the same cluster counts.
+func (d *daemon) watchDirectory(ctx context.Context, wasEnrolled bool) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -66,10 +67,23 @@ func (d *daemon) watchDirectory(ctx context.Context) {
 		case <-d.store.Replaced():
 		}
 		stored, err := readEnrollment(d.directory)
-		if own := d.enrollment.Load(); err == nil && own != nil && bytes.Equal(stored.KeySeed, own.KeySeed) {
+		if err != nil {
+			continue
+		}
+		if own := d.enrollment.Load(); own == nil || stored.CAPublicKey.Equal(own.CAPublicKey) && (!wasEnrolled || stored.principal.PeerID == own.principal.PeerID) {
 			d.stop(errDirectoryReturned)
 		}
 	}
+}
+
+// statDirectory returns a value for os.SameFile. On Windows, that would otherwise identify the directory at its first call.
+func statDirectory(path string) (os.FileInfo, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Stat()
 }
 
 // overwriteJSON writes a JSON document over a file's content, padded with spaces, and syncs it. It needs no free space

@@ -142,6 +142,9 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 			err := e.enrollAt(ctx, address, invitationText)
 			switch {
 			case err == nil:
+				if err := d.checkSameIdentity(e); err != nil {
+					return err
+				}
 				d.enrollment.Store(e)
 				d.logger.Info("enrolled", "peer_id", fmt.Sprintf("%016x", e.principal.PeerID))
 				return e.save(d.directory)
@@ -160,6 +163,26 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 			return ctx.Err()
 		}
 	}
+}
+
+// checkSameIdentity refuses another peer ID for a directory that has copies. The catalog would count each under both IDs.
+func (d *daemon) checkSameIdentity(next *enrollment) error {
+	if !d.isOwnDirectory(d.directory) { // A drive with an identity of its own may have been mounted.
+		return errDirectoryReturned
+	}
+	stored := d.enrollment.Load()
+	if stored == nil || stored.principal.PeerID == next.principal.PeerID {
+		return nil
+	}
+	if d.store.ListVolumeIDs(); isEmpty(d.store.ListUsage()) { // The first call loads every index.
+		return nil
+	}
+	expected := "without a name"
+	if stored.PeerName != "" {
+		expected = fmt.Sprintf("with the name %q", stored.PeerName)
+	}
+	return fmt.Errorf("data directory %s has the copies of peer %016x, but the invitation is for peer %016x; ask the archive for an invitation %s, or use an empty directory",
+		d.directory, stored.principal.PeerID, next.principal.PeerID, expected)
 }
 
 func (e *enrollment) enrollAt(ctx context.Context, address, invitationText string) error {

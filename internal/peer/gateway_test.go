@@ -38,6 +38,9 @@ type fakeGateway struct {
 	isRefusing, isSilent atomic.Bool
 	// silentConn is one connection on which Hello is not answered.
 	silentConn atomic.Pointer[link.Conn]
+	// helloError, if set, answers Hello. refusalCount counts those answers.
+	helloError   atomic.Pointer[error]
+	refusalCount atomic.Int64
 }
 
 type fakeCluster struct {
@@ -96,6 +99,10 @@ func (g *fakeGateway) acceptConnection(state tls.ConnectionState) (link.Options,
 		}
 		if principal.InvitationID == c.revokedInvitationID.Load() {
 			return nil, link.Errorf(link.CodeDenied, "invitation is revoked")
+		}
+		if err := g.helloError.Load(); err != nil {
+			g.refusalCount.Add(1)
+			return nil, *err
 		}
 		g.hello.Store(request)
 		g.conn.Store(link.GetConn(ctx))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
@@ -35,6 +36,8 @@ type gateway struct {
 	session      *session
 	failureCount int
 	retryTime    time.Time
+	// isDuplicate is set while the gateway's last answer was that another process has the peer's identity.
+	isDuplicate bool
 	// closeTime is set while the link is surplus. The delay lets its requests finish and routes change.
 	closeTime time.Time
 }
@@ -167,7 +170,10 @@ func (m *linkManager) scheduleRetry(g *gateway, cause error) {
 	if s.isLinked.Load() {
 		backoffStart = time.Now()
 	}
-	*g = gateway{failureCount: g.failureCount, retryTime: backoffStart.Add(computeBackoff(g.failureCount, m.heartbeatInterval))}
+	*g = gateway{
+		failureCount: g.failureCount, retryTime: backoffStart.Add(computeBackoff(g.failureCount, m.heartbeatInterval)),
+		isDuplicate: link.GetCode(cause) == link.CodeConflict,
+	}
 }
 
 // updateLinks opens the links that the peer needs, which are none while it is restricted to be offline, and closes the rest.
@@ -237,7 +243,8 @@ func (m *linkManager) scheduleWakeup(deadline time.Time) bool {
 	return true
 }
 
-// connect dials address if that is due, and reports whether it is linked or expected to be soon.
+// connect dials address if that is due, and reports whether it is linked or expected to be soon. A gateway that refuses
+// a duplicate counts too, because a later one may not know of the other process.
 func (m *linkManager) connect(ctx context.Context, address string) bool {
 	g := m.gateways[address]
 	if g == nil {
@@ -247,14 +254,14 @@ func (m *linkManager) connect(ctx context.Context, address string) bool {
 	g.closeTime = time.Time{}
 	if g.session == nil {
 		if m.scheduleWakeup(g.retryTime) {
-			return false
+			return g.isDuplicate
 		}
 		g.session = m.startSession(ctx, address)
 	} else if g.session.isStalled.Load() {
 		// After an outage, TCP's backoff can keep the old connection silent for as long again.
 		m.replaceSession(ctx, g)
 	}
-	return g.isLinked() || (g.failureCount == 0 && m.scheduleWakeup(g.session.startTime.Add(fallbackDelay)))
+	return g.isLinked() || g.isDuplicate || (g.failureCount == 0 && m.scheduleWakeup(g.session.startTime.Add(fallbackDelay)))
 }
 
 func (m *linkManager) startSession(ctx context.Context, address string) *session {

@@ -74,6 +74,8 @@ type daemon struct {
 	uplinkSaveWakeup chan struct{}
 	// linkWakeup is signalled when a session, the restriction or the fallback gateway changes.
 	linkWakeup chan struct{}
+	// quotaWakeup is signalled while the packs exceed the quota and no release is active.
+	quotaWakeup chan struct{}
 	// activityWakeup is signalled by requests that allocate buffers.
 	activityWakeup  chan struct{}
 	linkedAddresses atomic.Pointer[[]string]
@@ -90,11 +92,14 @@ func Run(ctx context.Context, config Config) error {
 		tuneRuntime()
 	}
 	for {
+		wasEnrolled := hasFile(config.DataDirectory, IdentityFileName)
 		if err := runDaemon(ctx, config); !errors.Is(err, errDirectoryReturned) {
 			return err
 		}
 		config.Logger.Info("opening the data directory again", "directory", config.DataDirectory)
-		config.UpdateSettings = nil // The stored settings have the flags, and any later change.
+		if wasEnrolled {
+			config.UpdateSettings = nil // The stored settings have the flags, and any later change.
+		}
 	}
 }
 
@@ -111,6 +116,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		uplinkSaveWakeup: make(chan struct{}, 1),
 		activityWakeup:   make(chan struct{}, 1),
 		linkWakeup:       make(chan struct{}, 1),
+		quotaWakeup:      make(chan struct{}, 1),
 		traffic:          trafficLimiter{checkWakeup: make(chan struct{}, 1), saveWakeup: make(chan struct{}, 1)},
 	}
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
@@ -128,7 +134,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	// The store is closed, so no late write and no cancellation can follow this check.
-	if d.store != nil && (!isEmpty(d.store.ListUsage()) || !d.settings.Load().Leaving || !d.isOwnDirectory(d.directory)) {
+	if d.store != nil && (!d.isDirectoryEmpty() || !d.settings.Load().Leaving || !d.isOwnDirectory(d.directory)) {
 		return errors.New("the peer's state changed as it finished leaving, so nothing was deleted; start it again")
 	}
 	if err := removePeerFiles(d.directory); err != nil {
@@ -164,7 +170,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if d.directoryInfo, err = os.Stat(d.directory); err != nil {
+	if d.directoryInfo, err = statDirectory(d.directory); err != nil {
 		return err
 	}
 	diskBytes := getDiskBytes(d.directory)
@@ -191,7 +197,10 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer d.store.Close()
-	if err := d.adoptSettings(settings); err != nil {
+	if err := d.adoptSettings(settings); pack.IsReadOnly(err) && !config.EnrollOnly && d.enrollment.Load() != nil {
+		d.logger.Warn("the settings apply, but are not stored", "error", err)
+		d.applySettings(settings)
+	} else if err != nil {
 		return err
 	}
 	if config.EnrollOnly {
@@ -215,17 +224,12 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	workers.Go(func() { d.saveBudgetChanges(linksClosed) })
 	workers.Go(func() { d.enforceTrafficLimits(serveCtx) })
 	workers.Go(func() { d.saveEnrollmentChanges(serveCtx) })
-	workers.Go(func() {
-		select {
-		case <-d.store.Loaded():
-			d.resetRelease() // Only now is it known whether the quota is exceeded.
-		case <-serveCtx.Done():
-		}
-	})
+	workers.Go(func() { d.enforceQuota(serveCtx) })
 	workers.Go(func() { d.maintainControl(serveCtx) })
 	workers.Go(func() { d.measureUplink(serveCtx) })
 	workers.Go(func() { d.saveMeasurements(serveCtx) })
-	workers.Go(func() { d.watchDirectory(serveCtx) })
+	wasEnrolled := d.enrollment.Load() != nil
+	workers.Go(func() { d.watchDirectory(serveCtx, wasEnrolled) })
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
@@ -241,7 +245,7 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	return err
 }
 
-// adoptSettings saves settings, and makes them those of the links, the store and the release.
+// adoptSettings saves settings and then applies them.
 func (d *daemon) adoptSettings(settings Settings) error {
 	if settings.Leaving && settings.LeaveStartBytes == 0 {
 		for _, volume := range d.store.ListUsage() {
@@ -251,6 +255,12 @@ func (d *daemon) adoptSettings(settings Settings) error {
 	if err := settings.save(d.directory); err != nil {
 		return err
 	}
+	d.applySettings(settings)
+	return nil
+}
+
+// applySettings makes settings those of the links, the store and the release.
+func (d *daemon) applySettings(settings Settings) {
 	d.settings.Store(&settings)
 	d.updateRestriction(time.Now())
 	syncutil.Notify(d.traffic.checkWakeup)
@@ -258,7 +268,6 @@ func (d *daemon) adoptSettings(settings Settings) error {
 	d.store.SetKeptFreeBytes(d.getReserveBytes(&settings))
 	d.store.SetQuota(settings.QuotaBytes)
 	d.resetRelease()
-	return nil
 }
 
 // getSpec returns what the peer declares to a gateway.

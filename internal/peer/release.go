@@ -9,15 +9,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // quotaMarginDivisor sets the share of the quota that a release frees beyond the excess, for the records that
 // dropped volumes leave behind.
 const quotaMarginDivisor = 64
+
+const minQuotaCheckInterval = time.Second
 
 // errLeft ends a peer that holds nothing any more.
 var errLeft = errors.New("the peer has left")
@@ -65,9 +69,31 @@ func (d *daemon) resetRelease() {
 	r.isActive.Store(settings.Leaving || len(r.excessVolumeIDs) > 0)
 }
 
+// enforceQuota starts a release whenever the copies exceed the quota. Besides a change of the settings, the end of a
+// transfer that began before it or the return of a pack can cause that.
+func (d *daemon) enforceQuota(ctx context.Context) {
+	select {
+	case <-d.store.Loaded():
+		d.resetRelease() // Only now is it known whether the quota is exceeded.
+	case <-ctx.Done():
+	}
+	for syncutil.Sleep(ctx, minQuotaCheckInterval) {
+		select {
+		case <-ctx.Done():
+		case <-d.quotaWakeup:
+			if !d.releaser.isActive.Load() {
+				d.resetRelease()
+			}
+		}
+	}
+}
+
 func (d *daemon) getHealth() *wire.PeerHealth {
 	health := d.store.GetHealth()
 	health.Releasing = d.releaser.isActive.Load()
+	if quotaBytes := d.settings.Load().QuotaBytes; quotaBytes > 0 && health.UsedBytes > quotaBytes && !health.Releasing {
+		syncutil.Notify(d.quotaWakeup)
+	}
 	health.Accepting = health.Accepting && !health.Releasing && d.getRestriction() < restrictionReadOnly
 	health.MeasuredUplinkBytesPerSecond = d.getUsableUplink()
 	return health
@@ -99,8 +125,18 @@ func (d *daemon) handlePollReleases(_ context.Context, request *wire.PollRelease
 	})}, nil
 }
 
+// isDirectoryEmpty reports whether the store has no copy, and its directory no pack that the store has not read.
+func (d *daemon) isDirectoryEmpty() bool {
+	volumes, packBytes := d.store.ListUsage(), int64(0)
+	for _, volume := range volumes {
+		packBytes += volume.PackBytes
+	}
+	return isEmpty(volumes) && pack.MeasureBytes(d.directory) <= packBytes
+}
+
+// isEmpty counts damaged copies too, because they may be the last bytes of their files.
 func isEmpty(volumes []pack.VolumeUsage) bool {
-	return !slices.ContainsFunc(volumes, func(volume pack.VolumeUsage) bool { return volume.FileCount > 0 || volume.IsUnavailable })
+	return !slices.ContainsFunc(volumes, func(volume pack.VolumeUsage) bool { return volume.ExtentBytes > 0 || volume.IsUnavailable })
 }
 
 // isUnlisted reports whether every shard has said that the peer holds none of its volumes. It requires mutex.

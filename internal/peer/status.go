@@ -154,16 +154,27 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 	return status, err
 }
 
-// WaitForRemoval waits for a peer that has deleted its identity to delete the rest of its files.
-func WaitForRemoval(ctx context.Context, directory string) error {
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
-	defer cancel()
-	for hasFile(directory, settingsFileName) || hasFile(directory, fsutil.LockFileName) {
-		if !syncutil.Sleep(ctx, controlRetryDelay) {
-			return fmt.Errorf("data directory %s has lost its identity, but not its other files: %w", directory, ctx.Err())
-		}
+// WatchRemoval identifies the directory of a peer that is leaving. The function that it returns waits for a peer that has
+// deleted its identity to delete the rest of its files.
+func WatchRemoval(directory string) (waitForRemoval func(context.Context) error, err error) {
+	original, err := statDirectory(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, newNotEnrolledError(directory)
+	} else if err != nil {
+		return nil, err
 	}
-	// A disconnected drive also has none of the files.
-	_, err := os.Stat(directory)
-	return err
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+		defer cancel()
+		for hasFile(directory, settingsFileName) || hasFile(directory, fsutil.LockFileName) || pack.MeasureBytes(directory) > 0 {
+			if !syncutil.Sleep(ctx, controlRetryDelay) {
+				return fmt.Errorf("data directory %s has lost its identity, but not its other files: %w", directory, ctx.Err())
+			}
+		}
+		// The mount point of a disconnected drive also has none of the files.
+		if current, err := os.Stat(directory); err != nil || !os.SameFile(original, current) {
+			return fmt.Errorf("data directory %s was disconnected or replaced, and may still have copies; connect its drive and repeat the command", directory)
+		}
+		return nil
+	}, nil
 }

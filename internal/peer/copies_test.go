@@ -1,0 +1,142 @@
+package peer
+
+import (
+	"bytes"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+var (
+	copyData = bytes.Repeat([]byte("sixteen bytes..."), 1<<14)
+	copyFile = &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: int64(len(copyData))}
+)
+
+// startStagedPeer starts a peer that has one staged copy.
+func startStagedPeer(t *testing.T, c *fakeCluster, directory, invitation string) (g *fakeGateway, stop func()) {
+	g, stop = c.gateways[c.addresses[0]], startPeer(t, directory, invitation)
+	_, _, err := wire.Append.CallWithPayload(t.Context(), g, &wire.AppendRequest{
+		VolumeId: 1, Placement: 1, File: copyFile, Staged: true, PayloadCrc32C: crc32.Checksum(copyData, crc32.MakeTable(crc32.Castagnoli)),
+	}, copyData)
+	testutil.RequireNoError(t, err)
+	return g, stop
+}
+
+func (g *fakeGateway) activateCopy() {
+	_, err := wire.Activate.Call(g.cluster.t.Context(), g, &wire.PlacementRequest{VolumeId: 1, Placement: 1})
+	testutil.RequireNoError(g.cluster.t, err)
+}
+
+func (g *fakeGateway) readCopy() error {
+	request := &wire.ReadRequest{VolumeId: 1, FileId: copyFile.FileId, Length: copyFile.SealedSize}
+	_, _, err := wire.Read.CallWithPayload(g.cluster.t.Context(), g, request, nil)
+	return err
+}
+
+func (g *fakeGateway) getHealth() *wire.PeerHealth {
+	health, _ := wire.Ping.Call(g.cluster.t.Context(), g, &wire.PingRequest{})
+	return health
+}
+
+func TestQuotaThatIsLoweredDuringTransferStartsRelease(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, 1)
+	invitation, _ := c.invite()
+	g, _ := startStagedPeer(t, c, directory, invitation)
+	_, err := Control(t.Context(), directory, Change{QuotaBytes: new(int64(100_000))})
+	testutil.RequireNoError(t, err)
+	g.activateCopy()
+	testutil.WaitUntil(t, "the peer asks for a release", func() bool { return g.getHealth().GetReleasing() })
+}
+
+func TestLeaveKeepsDamagedCopy(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, 1)
+	invitation, _ := c.invite()
+	g, stop := startStagedPeer(t, c, directory, invitation)
+	g.activateCopy()
+	stop()
+	path := filepath.Join(directory, "packs", "0000000000000001.pack")
+	testutil.RequireNoError(t, os.Truncate(path, int64(len(copyData))))
+
+	stop = startPeer(t, directory, "")
+	testutil.WaitUntil(t, "the peer serves", func() bool { return g.getHealth().GetServing() })
+	_, err := Control(t.Context(), directory, Change{Leaving: new(true)})
+	testutil.RequireNoError(t, err)
+	_, _ = wire.PollReleases.Call(t.Context(), g.conn.Load(), &wire.PollReleasesRequest{ShardCount: 1}) // A peer that leaves may not respond.
+	stop()
+	_, err = os.Stat(path)
+	testutil.RequireNoError(t, err)
+}
+
+func TestEmptyMountPointIsNoFinishedLeave(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
+	waitForRemoval, err := WatchRemoval(directory)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, waitForRemoval(t.Context()))
+	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
+	if waitForRemoval(t.Context()) == nil {
+		t.Error("another, empty directory at the same path counts as a finished leave")
+	}
+}
+
+func TestDriveThatIsMountedAfterStartIsUsed(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not rename a directory that has open files")
+	}
+	for _, name := range []string{"alice", ""} {
+		drive, directory, c := filepath.Join(t.TempDir(), "drive"), filepath.Join(t.TempDir(), "data"), newFakeCluster(t, 1)
+		invitation, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses, PeerName: name})
+		g, stop := startStagedPeer(t, c, drive, invitation)
+		g.activateCopy()
+		stop()
+		c.waitForLinks()
+
+		startPeer(t, directory, invitation)
+		c.waitForLinks(c.addresses...)
+		testutil.RequireNoError(t, os.Rename(directory, directory+".covered"))
+		testutil.RequireNoError(t, os.Symlink(drive, directory))
+		testutil.WaitUntil(t, "the drive's copy is readable", func() bool { return g.getHealth().GetServing() && g.readCopy() == nil })
+	}
+}
+
+func TestDirectoryWithCopiesKeepsItsPeerID(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, 1)
+	invitation, invitationID := c.invite()
+	g, stop := startStagedPeer(t, c, directory, invitation)
+	g.activateCopy()
+	stop()
+	c.revokedInvitationID.Store(invitationID)
+	shared, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
+	expectRunError(t, directory, shared, `an invitation with the name "alice"`)
+
+	replacement, _ := c.invite()
+	startPeer(t, directory, replacement)
+	testutil.RequireNoError(t, g.readCopy())
+}
+
+func TestRefusedDuplicateDialsNoFurtherGateway(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, homeLinkCount+1)
+	invitation, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses, PeerName: "alice"})
+	ranked := presence.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
+	conflict := link.Errorf(link.CodeConflict, "peer is already connected")
+	for _, address := range ranked[:homeLinkCount] {
+		c.gateways[address].helloError.Store(&conflict)
+	}
+	startPeer(t, directory, invitation)
+	testutil.WaitUntil(t, "the peer was refused repeatedly, and has no link", func() bool {
+		return c.gateways[ranked[0]].refusalCount.Load() > 3 && !c.gateways[ranked[homeLinkCount]].isLinked()
+	})
+	for _, address := range ranked[:homeLinkCount] {
+		c.gateways[address].helloError.Store(nil)
+	}
+	c.waitForLinks(ranked[:homeLinkCount]...)
+}
