@@ -74,7 +74,14 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		return Result{File: file}
 	}
 	volumeID, previousGeneration := command.VolumeId, uint64(0)
-	if previous := t.getVolume(file.VolumeId); previous != nil && previous.countUnremoved(file.Generation) > 0 {
+	switch previous := t.getVolume(file.VolumeId); {
+	case previous == nil:
+	case IsUnfinishedAtRollback(file):
+		if slotCount := t.countRestoredSlots(previous, file.Generation); slotCount > 0 {
+			return reject(link.CodeUnavailable,
+				"%d peers may have copies of this content from before the catalog's rollback; run holdfast recover when they are online", slotCount)
+		}
+	case previous.countUnremoved(file.Generation) > 0:
 		volumeID, previousGeneration = file.VolumeId, file.Generation
 	}
 	if t.getVolume(volumeID) == nil {
@@ -139,7 +146,9 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
 	t.reacknowledgeFile(file)
-	volume.Inherited = volume.Inherited.Subtract(generation)
+	if !t.hasCatalogVersion3() {
+		volume.Inherited = volume.Inherited.Subtract(generation)
+	}
 	created := file.State == catalogpb.FileRecord_STATE_PENDING
 	if created {
 		file.State = catalogpb.FileRecord_STATE_COMMITTED
@@ -169,6 +178,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 }
 
 func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
+	t.markAcknowledged(file)
 	if len(reference) == 0 {
 		file.HasHashReference = true
 	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {
@@ -230,6 +240,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 func (t *shardTransaction) deleteFile(fileID []byte, file *catalogpb.FileRecord) {
 	t.editVolume(file.VolumeId).addBytes(file.SealedSize, -1)
 	t.killFile(fileID, file)
+	t.recordDeleteMark(fileID, file)
 	t.meta.DeleteCount++
 	t.write(makeKey(prefixDelete, t.meta.DeleteCount),
 		&wire.LocatedFile{VolumeId: file.VolumeId, File: &wire.FileEntry{FileId: fileID, Generation: file.Generation}})

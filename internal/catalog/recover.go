@@ -21,10 +21,15 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
 	t.skipEarlierNumbers(volume)
 	unknown, live := volume.Unknown, volume.Live
+	t.adoptMarks(volume, command)
 	for _, entry := range command.RemovedFiles {
-		if t.deleteInheritedFile(volume, entry) {
+		if t.deleteInheritedFile(volume, entry, command) {
 			outcome.DeletedCount++
+		} else if file := t.readCoveredFile(volume, entry); file != nil {
+			outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: entry.FileId, Generation: file.Generation, SealedSize: file.SealedSize})
+			t.addPendingMark(file)
 		}
+		t.killRestoredUpload(volume, entry)
 		t.recordGeneration(volume, entry)
 	}
 	for _, entry := range command.Files {
@@ -68,13 +73,13 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 	file := t.readFile(entry.FileId)
 	isSameVolume := file.VolumeId == volume.ID
 	switch {
-	case t.isDeletedByClient(entry.FileId, file),
+	case t.isDeletedByClient(volume.ID, entry),
 		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
 			countHolders(volume, file.Generation) >= wire.MinWitnesses:
 		// A client deleted the content after the rollback, or a later generation replaced this one.
 		t.recordGeneration(volume, entry)
 		return
-	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry):
+	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
 	case t.mergeDuplicate(volume, entry, file, command.Merges[entry.Generation]):
 		outcome.MergedCount++
@@ -84,7 +89,9 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		outcome.DuplicateGenerations = append(outcome.DuplicateGenerations, entry.Generation)
 		return
 	}
-	t.commitFoundFile(volume, entry, &catalogpb.FileRecord{})
+	file = &catalogpb.FileRecord{Acknowledgement: t.getListedAcknowledgement(command, entry.Generation)}
+	t.commitFoundFile(volume, entry, file)
+	t.addPendingMark(file)
 	outcome.RecoveredCount++
 	outcome.RecoveredGenerations = append(outcome.RecoveredGenerations, entry.Generation)
 }
@@ -115,13 +122,17 @@ func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry,
 			return false
 		}
 		t.recordGeneration(volume, entry)
-		t.write(makeFileKey(entry.FileId), file)
 	case file.VolumeId == volume.ID && entry.Generation < file.Generation:
 		return false
 	default:
 		t.deleteFile(entry.FileId, file)
 		t.commitFoundFile(volume, entry, file)
 	}
+	if t.hasCatalogVersion3() {
+		file.Acknowledgement = t.meta.GenerationBase
+		t.addPendingMark(file)
+	}
+	t.write(makeFileKey(entry.FileId), file)
 	return true
 }
 
@@ -147,11 +158,20 @@ func countWitnesses(copies []*wire.PeerCopies, generation uint64) (count int) {
 	return count
 }
 
-// deleteInheritedFile deletes a file, with its references, if its generation is inherited and at most the tombstone's.
-func (t *shardTransaction) deleteInheritedFile(volume *Volume, tombstone *wire.FileEntry) bool {
+// readCoveredFile returns a tombstone's file if its generation is inherited and at most the tombstone's, or else nil.
+func (t *shardTransaction) readCoveredFile(volume *Volume, tombstone *wire.FileEntry) *catalogpb.FileRecord {
 	file := t.readFile(tombstone.FileId)
-	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != volume.ID || file.IsReacknowledged ||
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != volume.ID ||
 		file.Generation > tombstone.Generation || !volume.Inherited.Contains(file.Generation) {
+		return nil
+	}
+	return file
+}
+
+// deleteInheritedFile deletes a covered file, with its references, unless it may have been acknowledged since.
+func (t *shardTransaction) deleteInheritedFile(volume *Volume, tombstone *wire.FileEntry, command *wire.RecoverVolumeRequest) bool {
+	file := t.readCoveredFile(volume, tombstone)
+	if file == nil || mayBeAcknowledgedAfterDelete(file, command) {
 		return false
 	}
 	for _, key := range t.listReferenceKeys(tombstone.FileId) {

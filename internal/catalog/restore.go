@@ -28,6 +28,7 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 		return err
 	}
 	t.meta.Epoch, t.meta.RestoreTimeMs, t.meta.History = epoch, restoreTime.UnixMilli(), &wire.ShardHistory{}
+	t.forgetHashDeletes()
 	t.beginRollback(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
@@ -79,8 +80,6 @@ func FindMissingReferences(reader pebble.Reader, references []*wire.FileReferenc
 
 // restoreVolume cancels the work that was in progress in the rolled-back state, whose outcome only the peers know.
 func (t *shardTransaction) restoreVolume(volume *Volume) {
-	// Content that may have been acknowledged after the backup must not return to this volume: a peer would replace its
-	// copy with the new generation, and remove that if the upload were aborted.
 	released := volume.Pending
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
@@ -90,7 +89,7 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 	for generation := range released.All() {
 		fileID := t.readManifestEntry(volume.ID, generation).FileId
 		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation {
-			t.remove(makeFileKey(fileID))
+			t.markUnfinished(fileID, file)
 		}
 	}
 	volume.Unknown, volume.Pending, volume.Inherited = volume.Unknown.Union(volume.Pending), "", volume.Live

@@ -20,7 +20,7 @@ import (
 const (
 	prefixTermEnd     = 't' // term ID -> the change count at which the term ended
 	prefixInventoried = 'w' // peer ID -> empty; the peers inventoried since the rollback, while it may lack files
-	prefixHashDelete  = 'k' // file ID -> empty; the deletes by hash of the same period
+	prefixHashDelete  = 'k' // file ID -> HashDeleteRecord; the deletes by hash since a rollback
 	prefixUnrecorded  = 'q' // file ID -> wire.RecoverVolumeRequest; the verified files that recovery found on too few peers
 )
 
@@ -75,6 +75,7 @@ func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosit
 		}
 		// Other gateways will report the same term.
 		t.write(makeKey(prefixTermEnd, lostPosition.TermId), wrapperspb.UInt64(math.MaxUint64))
+		t.forgetHashDeletes()
 	}
 	t.beginRollback(now)
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
@@ -94,12 +95,7 @@ func (t *shardTransaction) beginRollback(now time.Time) {
 	t.advanceNumberBases(now)
 	t.meta.GenerationBase += generationsPerSecond
 	t.meta.PlacementBase += minPlacementGap
-}
-
-func (t *shardTransaction) clearRecoveryTables() {
-	for _, prefix := range []byte{prefixInventoried, prefixHashDelete} {
-		t.fail(t.batch.DeleteRange(makeKey(prefix), makeKey(prefix+1), nil))
-	}
+	t.skipLostVolumeCounters()
 }
 
 func (t *shardTransaction) recordRecoveryProgress(progress *wire.RecoveryProgress) Result {
@@ -130,11 +126,6 @@ func ReadInventoriedPeers(reader pebble.Reader) (map[uint64]bool, error) {
 	})
 }
 
-// IsDeletedSinceRollback reports whether a client deleted a file by hash while the shard may lack files.
-func IsDeletedSinceRollback(reader pebble.Reader, fileID []byte) (bool, error) {
-	return readRecord(reader, makeIDKey(prefixHashDelete, fileID), &wire.Empty{})
-}
-
 // HasUnconfirmedCopy reports whether recovery verified a copy of a file, and lacked the witnesses to record it.
 // That outlasts the recovery, because the other holders may be expired, or missing from the rolled-back roster.
 func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
@@ -142,7 +133,9 @@ func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
 }
 
 func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) {
-	if !t.meta.History.GetMayLackFiles() || t.isDeletedByClient(entry.FileId, t.readFile(entry.FileId)) {
+	// The recovery may have ended before this peer's return, because the peer was expired or not on the roster.
+	mayLackFile := t.meta.History.GetMayLackFiles() || t.hasCatalogVersion3() && t.meta.History.GetRollbackTimeMs() != 0
+	if !mayLackFile || t.isDeletedByClient(command.VolumeId, entry) {
 		return
 	}
 	record := &wire.RecoverVolumeRequest{VolumeId: command.VolumeId, Files: []*wire.FileEntry{entry}}
@@ -150,6 +143,9 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 		if seqset.Set(copies.Generations).Contains(entry.Generation) {
 			record.Copies = append(record.Copies, &wire.PeerCopies{PeerId: copies.PeerId, Generations: []byte(seqset.Of(entry.Generation))})
 		}
+	}
+	if listed := t.getListedAcknowledgement(command, entry.Generation); listed != 0 {
+		record.Marks = map[uint64]*wire.MarkSummary{entry.Generation: {Acknowledged: listed}}
 	}
 	t.write(makeIDKey(prefixUnrecorded, entry.FileId), record)
 }
@@ -180,37 +176,4 @@ func (t *shardTransaction) reacknowledgeFile(file *catalogpb.FileRecord) {
 	if t.pinIfInherited(file) {
 		file.IsReacknowledged = true
 	}
-}
-
-// recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
-// says nothing about the references of a lost history.
-func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
-	if len(command.Reference) == 0 {
-		t.forgetUnconfirmedCopy(command.FileId)
-	}
-	if t.meta.History == nil {
-		file.DeletedEpoch = t.meta.Epoch
-	} else if t.meta.History.MayLackFiles && len(command.Reference) == 0 {
-		t.write(makeIDKey(prefixHashDelete, command.FileId), &wire.Empty{})
-	}
-}
-
-// mayBeReplacedByRecovery reports whether the generation that a delete by hash expects is gone although no client need
-// have deleted it. Such a delete must start again, because the content may remain under another generation.
-func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) bool {
-	expected, isCommitted := command.Expected, file.State == catalogpb.FileRecord_STATE_COMMITTED
-	if expected.GetGeneration() == 0 || isCommitted && expected.VolumeId == file.VolumeId && expected.Generation == file.Generation {
-		return false
-	}
-	return isCommitted && file.IsReacknowledged || t.meta.History.GetMayLackFiles() && !t.isDeletedByClient(command.FileId, file)
-}
-
-// isDeletedByClient reports whether recordClientDelete has recorded a file.
-func (t *shardTransaction) isDeletedByClient(fileID []byte, file *catalogpb.FileRecord) bool {
-	if t.meta.History == nil {
-		return file.DeletedEpoch == t.meta.Epoch
-	}
-	isDeleted, err := IsDeletedSinceRollback(t.batch, fileID)
-	t.fail(err)
-	return isDeleted
 }

@@ -46,6 +46,8 @@ type Result struct {
 	Recovery *wire.RecoverVolumeResponse
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
+	// Marks are those of the whole command, or of a whole CommandBatch.
+	Marks []PendingMark
 	// Batch has the results of a CommandBatch.
 	Batch []Result
 }
@@ -106,6 +108,7 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 	}
 	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
 	result := t.applyCommand(command)
+	result.Marks = t.marks
 	t.countChange()
 	t.flush()
 	return result, t.err
@@ -131,6 +134,10 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		t.purgeRecords(command.PurgeRecords)
 	case *catalogpb.ShardCommand_RaiseCopyLimit:
 		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
+	case *catalogpb.ShardCommand_RaiseCatalogVersion:
+		t.meta.CatalogVersion = max(t.meta.CatalogVersion, command.RaiseCatalogVersion)
+	case *catalogpb.ShardCommand_AcknowledgeFile:
+		result = t.acknowledgeFile(command.AcknowledgeFile)
 	case *catalogpb.ShardCommand_UpdateCopies:
 		t.updateCopies(command.UpdateCopies)
 	case *catalogpb.ShardCommand_RecoverVolume:
@@ -205,6 +212,7 @@ type shardTransaction struct {
 	meta  *catalogpb.ShardMeta
 	// editedVolumes are written when the command ends.
 	editedVolumes map[uint64]*Volume
+	marks         []PendingMark
 }
 
 // getVolume returns the current version of a volume, which the caller must not modify, or nil.

@@ -68,11 +68,15 @@ func describeRecovery(report *operator.RecoveryReport) string {
 	for _, file := range report.FirstRecoveredFiles {
 		text.WriteString(formatRecoveredFile(file))
 	}
+	for _, file := range report.FirstKeptFiles {
+		text.WriteString("kept " + formatRecoveredFile(file))
+	}
 	fmt.Fprintf(&text, "%d files recovered and %d deleted, from %d volumes on %d peers\n", report.RecoveredFiles, report.DeletedFiles, report.Volumes, report.PeersListed)
 	for _, line := range []struct {
 		count   int64
 		meaning string
 	}{
+		{report.KeptFiles, "files were deleted, but are kept because they may have been stored again since; delete those that you no longer need"},
 		{report.MergedFiles, "duplicates were merged"},
 		{report.AwaitedPeers, "unexpired peers are not inventoried, so absent hashes get 503; run recover again when they return"},
 		{report.PeersFailed, "peers failed to list their packs; run recover again"},

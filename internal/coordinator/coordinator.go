@@ -59,6 +59,8 @@ type coordinator struct {
 	bootstrapMutex sync.Mutex
 	// indexBudget is the number of files that the indexes may still add.
 	indexBudget atomic.Int64
+	// exportBarriers has the shards whose views a backup is fixing.
+	exportBarriers exportBarrierTable
 	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
 	fillSemaphore *semaphore.Weighted
 

@@ -46,6 +46,9 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	if leader == nil {
 		return nil, c.makeRedirect(request.Shard)
 	}
+	if err := checkShardOfRequest(request, request.Shard, leader.Settings.ShardCount); err != nil {
+		return nil, err
+	}
 	if err := leader.ConfirmFileAbsence(request.FileId); err != nil {
 		return nil, err
 	}
@@ -71,6 +74,9 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 		if err == nil && file.State == catalogpb.FileRecord_STATE_DELETED {
 			response.Deleted = &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}
 		}
+		if err == nil && file.State == catalogpb.FileRecord_STATE_PENDING {
+			response.Pending = &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}
+		}
 		if err != nil || file.State != catalogpb.FileRecord_STATE_COMMITTED {
 			return err
 		}
@@ -83,7 +89,7 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 		response.Found, response.VolumeId, response.ReferenceVersion = true, volume.ID, file.ReferenceVersion
 		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
 		response.PeerIds, response.OtherPeerIds = found.Holders[:found.RecordedCount], found.Holders[found.RecordedCount:]
-		response.StableHolders = found.StableHolders
+		response.StableHolders, response.MayLackHolders = found.StableHolders, shard.GetMeta().GetHistory().GetMayLackFiles()
 		return nil
 	})
 }

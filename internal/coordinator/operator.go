@@ -21,6 +21,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	wire.BeginExport.Handle(mux, c.beginExport)
 	wire.ReadExport.HandleWithPayload(mux, c.readExport)
 	wire.RenewExport.Handle(mux, c.renewExport)
+	wire.ReleaseExport.Handle(mux, c.releaseExport)
 	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
 	wire.FinishRestore.Handle(mux, c.finishRestore)
 	wire.GetCoordinatorStatus.Handle(mux, c.getCoordinatorStatus)
@@ -47,8 +48,13 @@ func (c *coordinator) beginExport(ctx context.Context, request *wire.BeginExport
 	if err != nil {
 		return nil, err
 	}
-	exportID, err := group.BeginExport(ctx)
-	return &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, ExportId: exportID}, err
+	response := &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers}
+	if request.WithholdsAnswers {
+		response.ExportId, err = c.exportBarriers.beginExport(ctx, group)
+	} else {
+		response.ExportId, err = group.BeginExport(ctx)
+	}
+	return response, err
 }
 
 func (c *coordinator) readExport(ctx context.Context, request *wire.ReadExportRequest, _ []byte) (*wire.StateChunk, []byte, error) {
@@ -111,6 +117,9 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Finish
 		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
 			return err
 		}
+	}
+	if err := catalog.RaiseShardVersion(batch, request.Directory); err != nil {
+		return err
 	}
 	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs))
 }

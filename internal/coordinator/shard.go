@@ -22,6 +22,8 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ReportCopies, (*shardleader.Leader).ReportCopies)
 	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
 	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
+	handleOnLeader(c, mux, wire.ListDeadCopies, (*shardleader.Leader).ListDeadCopies)
+	handleOnLeader(c, mux, wire.AcknowledgeFile, (*shardleader.Leader).AcknowledgeFile)
 	handleOnLeader(c, mux, wire.ListCopies, listCopies)
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, (*shardleader.Leader).GetNames)
@@ -55,6 +57,12 @@ func handleOnLeader[Request, Response any, Pointer interface {
 		leader := c.getLeader(shard)
 		if leader == nil {
 			return nil, c.makeRedirect(shard)
+		}
+		if err := checkShardOfRequest(request, shard, leader.Settings.ShardCount); err != nil {
+			return nil, err
+		}
+		if isAboutNames(method.ID) {
+			defer c.exportBarriers.waitForBarriers(wire.GetShardGroup(shard))
 		}
 		return handler(leader, ctx, request)
 	})

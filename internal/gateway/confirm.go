@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (g *Gateway) newStoredSession(ctx context.Context, hash [32]byte) (*uploadS
 }
 
 // Confirm applies the acknowledgement rule to a stored file whose bytes the gateway does not have.
-// It writes nothing. After ErrRefused, Store may still succeed, because it can replace copies.
+// It writes no copy. After ErrRefused, Store may still succeed, because it can replace copies.
 //
 // With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
 func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
@@ -77,6 +78,22 @@ func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
 	defer cancel()
 	if _, err := s.awaitRule(ctx); err != nil {
 		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
+	}
+	return s.acknowledgeFile(ctx)
+}
+
+// acknowledgeFile keeps holdfast recover from taking an earlier delete for one of the confirmed file.
+func (s *uploadSession) acknowledgeFile(ctx context.Context) error {
+	if !s.gateway.cluster.GetDirectory().HasCatalogVersion(wire.CatalogVersion3) {
+		return nil
+	}
+	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
+	_, err := callLeader(ctx, s.shard, wire.AcknowledgeFile, request)
+	switch {
+	case link.GetCode(err) == link.CodeNotFound:
+		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil
 }

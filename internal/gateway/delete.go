@@ -51,22 +51,30 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 
 // deleteCurrentVersion names the version that it deletes, so that a retried request which is still in a connection's
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
-// deleted is the generation that this call or an earlier one deleted, or nil if the catalog has no record of one.
-func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted *wire.FileVersion, err error) {
+// deleted covers the generations that this call or an earlier one deleted. It lacks the epoch.
+func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
 	lookup := &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true}
 	current, err := wire.Lookup.Call(ctx, s.getLeader(), lookup)
 	if err != nil {
 		return false, nil, err
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
-	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected})
+	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected, Pending: current.Pending})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.
 		current, err = wire.Lookup.Call(ctx, s.getLeader(), lookup)
 	} else if current.Found {
-		return answer.GetFound(), expected, err
+		current.Deleted = expected
+	} else if answer.GetIsPendingDead() {
+		current.Deleted = current.Pending
 	}
-	return answer.GetFound(), current.GetDeleted(), err
+	if version := current.GetDeleted(); version != nil {
+		deleted = append(deleted, &wire.Tombstone{FileId: id[:], VolumeId: version.VolumeId, Generation: version.Generation})
+	}
+	if bound := answer.GetDeleteBound(); bound != nil {
+		deleted = append(deleted, &wire.Tombstone{Epoch: wire.DeleteBoundFlag, FileId: id[:], VolumeId: bound.VolumeId, Generation: bound.Generation})
+	}
+	return answer.GetFound(), deleted, err
 }
 
 // sendDelete fences a delete by hash as package changeguard describes. request has the version from an earlier lookup.
@@ -92,7 +100,7 @@ func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest)
 
 // collectConfirmations asks every registered gateway to confirm a delete. It keeps no state, so a repeated delete gets
 // the same guarantee through any gateway and from any leader.
-func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted *wire.FileVersion) error {
+func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) error {
 	// This gateway's directory may lack a gateway that has just registered. An empty update is a linearizable read.
 	directoryContext, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
@@ -100,9 +108,9 @@ func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, del
 	if err != nil {
 		return fmt.Errorf("list the registered gateways: %w", err)
 	}
-	request := &wire.ConfirmDeleteRequest{FileId: id[:]}
-	if deleted != nil {
-		request.Tombstones = []*wire.Tombstone{{Epoch: directory.Epoch, FileId: id[:], VolumeId: deleted.VolumeId, Generation: deleted.Generation}}
+	request := &wire.ConfirmDeleteRequest{FileId: id[:], Tombstones: deleted}
+	for _, tombstone := range deleted {
+		tombstone.Epoch |= directory.Epoch
 	}
 	ctx, cancel = context.WithTimeout(ctx, deleteConfirmationTimeout)
 	defer cancel()

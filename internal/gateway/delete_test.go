@@ -36,6 +36,7 @@ func TestDeleteIsPendingWhileGatewayIsPartitioned(t *testing.T) {
 		setPartitioned := func(fromLeader, fromGateways bool) {
 			view.connection.isPaused.Store(fromLeader)
 			c.gateways[other.address].isPaused.Store(fromGateways)
+			c.gateways[g.address].isPaused.Store(fromGateways)
 			time.Sleep(2 * mockLease)
 		}
 		expectRead(t, other, file, nil)

@@ -50,6 +50,9 @@ type Gateway struct {
 	getGateway func(address string) link.Caller
 
 	tombstones *tombstoneLog
+	// tombstonesChanged has an element when the log has records to sync.
+	tombstonesChanged chan struct{}
+	tombstoneSources  *tombstoneSources
 	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
 	hasAskedForTombstones chan struct{}
 
@@ -100,6 +103,7 @@ func New(config Config) (*Gateway, error) {
 		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),
 	}
 	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
+	g.tombstonesChanged, g.tombstoneSources = make(chan struct{}, 1), newTombstoneSources(g)
 	err := g.tombstones.loadFile()
 	if err != nil {
 		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
@@ -131,6 +135,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
 	g.locator = newLocator(g)
 	g.startGoroutine(g.locator.runRounds)
+	g.startGoroutine(g.syncTombstoneFile)
 	g.startGoroutine(func() {
 		if directory, err := g.cluster.WaitForDirectory(g.ctx); err == nil {
 			g.startShards(directory)
@@ -167,6 +172,7 @@ func (g *Gateway) startShards(directory *wire.Directory) {
 		for index := range shards {
 			shards[index] = newShard(g, uint32(index))
 			g.startGoroutine(shards[index].watchDeletes)
+			g.startGoroutine(func() { shards[index].syncTombstones(uint32(len(shards))) })
 			g.startGoroutine(shards[index].reports.sendBatches)
 			g.startGoroutine(shards[index].writes.sendBatches)
 		}

@@ -33,15 +33,22 @@ type shard struct {
 	// isLeaderUnreachable is set while requests for a new lease fail.
 	isLeaderUnreachable atomic.Bool
 
+	// renewed has an element after a renewal of the lease. reloadCount increases when the tombstones may have become
+	// incomplete or wrong.
+	renewed     chan struct{}
+	reloadCount atomic.Uint64
+
 	// mutex orders cache fills with deletes.
 	mutex       sync.Mutex
 	epoch       uint32
 	deleteCount uint64
-	lookups     map[lookupKey]*pendingLookup
+	// tombstoneVersion is that of the last wire.WatchDeletesResponse.
+	tombstoneVersion uint64
+	lookups          map[lookupKey]*pendingLookup
 }
 
 func newShard(g *Gateway, index uint32) *shard {
-	s := &shard{gateway: g, index: index, lookups: map[lookupKey]*pendingLookup{}}
+	s := &shard{gateway: g, index: index, lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1)}
 	s.reports, s.writes = newReportQueue(s), newWriteQueue(s)
 	return s
 }
@@ -90,6 +97,7 @@ func (s *shard) watchDeletes() {
 			}
 			s.applyDeletes(answer)
 			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
+			syncutil.Notify(s.renewed)
 			if s.isLeaderUnreachable.Swap(false) {
 				g.logger.Info("shard leader is reachable", "shard", s.index)
 			}
@@ -114,18 +122,23 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 			continue
 		}
 		s.gateway.dropFile(id)
-		s.gateway.tombstones.addRecord(tombstoneRecord{tombstoneKey{directoryEpoch, id, deleted.VolumeId}, deleted.File.GetGeneration()})
+		s.gateway.tombstones.addRecord(tombstoneRecord{tombstoneKey{directoryEpoch, id, deleted.VolumeId}, deleted.File.GetGeneration()}, true)
 	}
 	if shouldDropAll {
 		s.cacheVersion.Add(1)
 	}
-	s.epoch, s.deleteCount = answer.Epoch, answer.DeleteCount
+	if len(answer.Files) > 0 {
+		syncutil.Notify(s.gateway.tombstonesChanged)
+	}
+	if shouldDropAll || answer.TombstoneVersion != s.tombstoneVersion {
+		s.reloadCount.Add(1)
+	}
+	s.epoch, s.deleteCount, s.tombstoneVersion = answer.Epoch, answer.DeleteCount, answer.TombstoneVersion
 }
 
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
 func (s *shard) isDeleted(file *location) bool {
-	key := tombstoneKey{s.gateway.cluster.GetDirectory().GetEpoch(), file.ID, file.VolumeID}
-	return s.gateway.tombstones.coversGeneration(key, file.Generation)
+	return s.gateway.tombstones.coversGeneration(file.ID, file.VolumeID, file.Generation)
 }
 
 // getCachedLocation returns a location that no applied delete has invalidated, or nil.

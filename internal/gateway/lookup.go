@@ -37,7 +37,9 @@ type location struct {
 	shard                     *shard
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
-	isHashed                  atomic.Bool
+	// mayLackHolders means that the catalog went back in time. Only single lookups set it.
+	mayLackHolders bool
+	isHashed       atomic.Bool
 	// refresh is the latest lookup for a successor.
 	refresh atomic.Pointer[pendingLookup]
 }
@@ -208,6 +210,9 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	case <-g.ctx.Done():
 		return resolution{}, fmt.Errorf("%w: the gateway is closed", ErrUnavailable)
 	}
+	if !s.hasLease() {
+		g.tombstoneSources.copyMissedTombstones()
+	}
 	if file == nil || s.isDeleted(file) {
 		file = g.locator.locateFile(s, key)
 	}
@@ -335,7 +340,11 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
 		return nil, answer.err
 	}
 	found := answer.response.GetLocation()
-	return q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())
+	file, err := q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())
+	if err == nil {
+		file.mayLackHolders = answer.response.MayLackHolders
+	}
+	return file, err
 }
 
 // newLocation takes the shard's cacheVersion from before the request. It retains found.Holders.

@@ -105,7 +105,7 @@ func retryFetch(ctx context.Context, failed *location, readFile func(resolution)
 		case hasNewHolders(fresh.file, failed) || (isQuickFailure && syncutil.Sleep(ctx, retryDelay)):
 			err = readFile(fresh)
 		}
-		mayBeStale := fresh.file.IsFromCatalog && !fresh.isConfirmed
+		mayBeStale := fresh.file.IsFromCatalog && (!fresh.isConfirmed || fresh.file.mayLackHolders)
 		if !mayBeStale || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			break
 		}

@@ -94,3 +94,21 @@ func TestRepeatedChangesOfHoldersDoNotFailARead(t *testing.T) {
 		reader.Wait()
 	})
 }
+
+// The lost history deleted the file and stored it again on peer 2.
+func TestRolledBackCatalogDoesNotHideLaterGeneration(t *testing.T) {
+	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100, 1)
+		deleteFile(t, g, file)
+		c.peers[1].setCopy(file.id, c.peers[0].getCopy(file.id))
+		c.peers[1].claimedGeneration.Store(file.entry.Generation + 1)
+		c.peers[0].setCopy(file.id, nil)
+		c.setHolders(file, []uint64{1}, nil)
+		if expectRead(t, g, file, ErrUnavailable); c.peers[1].locateCount.Load() != 0 {
+			t.Error("a failed read searched the peers, although the catalog reported no rollback")
+		}
+		c.isRolledBack.Store(true)
+		expectRead(t, g, file, nil)
+		expectRead(t, g, file, nil)
+	})
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // The file of a tombstoneLog is tombstoneHeader, then records: the epoch, file ID, volume ID, generation, and the
@@ -21,14 +22,24 @@ import (
 const (
 	tombstoneHeader      = "HFTS\x00\x00\x00\x01"
 	tombstoneRecordBytes = 4 + len(crypt.FileID{}) + 8 + 8 + crc32.Size
-	// retainedTombstoneCount is the number of tombstones that a log keeps when it reaches twice as many.
+	// retainedTombstoneCount is the number of latest tombstones that a log keeps even if no holder has their copies.
 	retainedTombstoneCount = 1 << 17
 )
 
 type tombstoneKey struct {
+	// Only wire.DeleteBoundFlag of Epoch has an effect, because volumes keep their IDs and generations in a restore.
 	Epoch    uint32
 	FileID   crypt.FileID
 	VolumeID uint64
+}
+
+func (k tombstoneKey) isBound() bool { return k.Epoch&wire.DeleteBoundFlag != 0 }
+
+func (k tombstoneKey) appliesToVolume(volumeID uint64) bool {
+	if k.isBound() {
+		return wire.IsVolumeBeforeBound(volumeID, k.VolumeID)
+	}
+	return volumeID == k.VolumeID
 }
 
 // tombstoneRecord is a wire.Tombstone of fixed size. Its fields are exported for encoding/binary.
@@ -37,8 +48,19 @@ type tombstoneRecord struct {
 	Generation uint64
 }
 
-// tombstoneLog keeps the latest deletes, so that stale replicas and peers cannot revive their files while the leader is
-// unreachable. A deleted generation is never live again, so an old log is incomplete but never wrong.
+// tombstoneEntry is the current state of a key.
+type tombstoneEntry struct {
+	tombstoneRecord
+	// receipt is the log's receiptCount when the tombstone last arrived.
+	receipt uint64
+	// isFromLeader means that the shard's leader sent it, so that it was true in that term.
+	isFromLeader bool
+}
+
+// tombstoneLog is a gateway's durable copy of the dead generations that peers may still have. It keeps stale replicas
+// and peers from reviving their files while the leader is unreachable. tombstonesync.go makes it follow the catalog.
+//
+// A key's last record applies. One with a lower generation revokes a tombstone whose delete a rollback has undone.
 type tombstoneLog struct {
 	path          string
 	retainedCount int
@@ -53,12 +75,21 @@ type tombstoneLog struct {
 	mutex   sync.RWMutex
 	records []tombstoneRecord
 	// firstIndex is the number of records that were evicted since the start.
-	firstIndex  uint64
-	generations map[tombstoneKey]uint64
+	firstIndex uint64
+	// evictionLength is the length of records that starts the next eviction.
+	evictionLength int
+	entries        map[crypt.FileID][]tombstoneEntry
+	receiptCount   uint64
+	// loadReceipts has, by shard, receiptCount at the start of the last complete load from the catalog.
+	loadReceipts map[uint32]uint64
+	shardCount   uint32
 }
 
 func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
-	return &tombstoneLog{path: path, retainedCount: retainedCount, generations: map[tombstoneKey]uint64{}}
+	return &tombstoneLog{
+		path: path, retainedCount: retainedCount, evictionLength: 2 * retainedCount,
+		entries: map[crypt.FileID][]tombstoneEntry{}, loadReceipts: map[uint32]uint64{},
+	}
 }
 
 // loadFile precedes every other call. It keeps the intact records even if it returns an error.
@@ -71,7 +102,7 @@ func (l *tombstoneLog) loadFile() error {
 	}
 	records, err := decodeTombstones(data)
 	for _, record := range records {
-		l.addRecord(record)
+		l.putEntry(tombstoneEntry{tombstoneRecord: record})
 	}
 	if err == nil {
 		l.fileRecordCount, l.unsyncedIndex = len(records), l.firstIndex+uint64(len(l.records))
@@ -112,7 +143,7 @@ func (l *tombstoneLog) syncFile() (err error) {
 	if len(records) == 0 {
 		return nil
 	}
-	if l.fileRecordCount > 0 && l.fileRecordCount+len(records) < 3*l.retainedCount {
+	if l.fileRecordCount > 0 && l.fileRecordCount+len(records) < l.countRecords()+l.retainedCount {
 		err = appendAndSync(l.path, appendTombstones(nil, records...))
 	} else {
 		records, nextIndex = l.listRecords(0, math.MaxInt)
@@ -136,27 +167,114 @@ func appendAndSync(path string, data []byte) error {
 }
 
 // addRecord takes effect at once, and does no I/O.
-func (l *tombstoneLog) addRecord(record tombstoneRecord) {
+func (l *tombstoneLog) addRecord(record tombstoneRecord, isFromLeader bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if record.Generation <= l.generations[record.Key] {
+	l.receiptCount++
+	if entry := l.findEntry(record.Key); entry != nil && record.Generation <= entry.Generation {
+		entry.receipt = l.receiptCount
 		return
 	}
-	l.records, l.generations[record.Key] = append(l.records, record), record.Generation
-	if len(l.records) == 2*l.retainedCount {
-		l.records, l.firstIndex = slices.Clone(l.records[l.retainedCount:]), l.firstIndex+uint64(l.retainedCount)
-		clear(l.generations)
-		for _, retained := range l.records {
-			l.generations[retained.Key] = retained.Generation
+	l.putEntry(tombstoneEntry{record, l.receiptCount, isFromLeader})
+}
+
+// findEntry returns nil for an unknown key. The caller holds l.mutex.
+func (l *tombstoneLog) findEntry(key tombstoneKey) *tombstoneEntry {
+	entries := l.entries[key.FileID]
+	for index := range entries {
+		if other := entries[index].Key; other.VolumeID == key.VolumeID && other.isBound() == key.isBound() {
+			return &entries[index]
 		}
+	}
+	return nil
+}
+
+// putEntry appends the entry's record. The caller holds l.mutex.
+func (l *tombstoneLog) putEntry(entry tombstoneEntry) {
+	if current := l.findEntry(entry.Key); current != nil {
+		*current = entry
+	} else {
+		l.entries[entry.Key.FileID] = append(l.entries[entry.Key.FileID], entry)
+	}
+	if l.records = append(l.records, entry.tombstoneRecord); len(l.records) >= l.evictionLength {
+		l.evictRecords()
 	}
 }
 
-func (l *tombstoneLog) coversGeneration(key tombstoneKey, generation uint64) bool {
+// evictRecords drops all but the latest records. It appends the others again, unless the catalog no longer lists them.
+func (l *tombstoneLog) evictRecords() {
+	evictedCount, previous := len(l.records)-l.retainedCount, l.entries
+	isRetained := make(map[tombstoneKey]bool, l.retainedCount)
+	l.records, l.firstIndex = slices.Clone(l.records[evictedCount:]), l.firstIndex+uint64(evictedCount)
+	for _, record := range l.records {
+		isRetained[record.Key] = true
+	}
+	l.entries = make(map[crypt.FileID][]tombstoneEntry, l.retainedCount)
+	for id, entries := range previous {
+		loadReceipt, isLoaded := l.loadReceipts[wire.GetFileShard(id, max(l.shardCount, 1))]
+		for _, entry := range entries {
+			if !isRetained[entry.Key] {
+				if entry.Generation == 0 || isLoaded && entry.receipt <= loadReceipt {
+					continue
+				}
+				l.records = append(l.records, entry.tombstoneRecord)
+			}
+			l.entries[id] = append(l.entries[id], entry)
+		}
+	}
+	l.evictionLength = len(l.records) + l.retainedCount
+}
+
+func (l *tombstoneLog) countRecords() int {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	deletedGeneration, ok := l.generations[key]
-	return ok && generation <= deletedGeneration
+	return len(l.records)
+}
+
+func (l *tombstoneLog) getReceiptCount() uint64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.receiptCount
+}
+
+// finishLoad records that every tombstone which a shard needs has arrived since getReceiptCount returned startReceipt.
+func (l *tombstoneLog) finishLoad(shard, shardCount uint32, startReceipt uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.loadReceipts[shard], l.shardCount = startReceipt, shardCount
+}
+
+// getEntry returns the zero entry for an unknown key.
+func (l *tombstoneLog) getEntry(key tombstoneKey) tombstoneEntry {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if entry := l.findEntry(key); entry != nil {
+		return *entry
+	}
+	return tombstoneEntry{}
+}
+
+// revokeEntry ends the effect of a result of getEntry on liveGeneration. It returns false if the tombstone has arrived
+// again since then, because the same generation can be deleted twice.
+func (l *tombstoneLog) revokeEntry(entry tombstoneEntry, liveGeneration uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if current := l.findEntry(entry.Key); current == nil || *current != entry {
+		return false
+	}
+	entry.Generation = liveGeneration - 1
+	l.putEntry(entry)
+	return true
+}
+
+func (e tombstoneEntry) coversGeneration(volumeID, generation uint64) bool {
+	return e.Generation != 0 && generation <= e.Generation && e.Key.appliesToVolume(volumeID)
+}
+
+func (l *tombstoneLog) coversGeneration(id crypt.FileID, volumeID, generation uint64) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.ContainsFunc(l.entries[id], func(entry tombstoneEntry) bool { return entry.coversGeneration(volumeID, generation) })
 }
 
 // listRecords returns up to maxCount records from startIndex on, which the caller must not modify.

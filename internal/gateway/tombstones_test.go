@@ -7,7 +7,40 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
+
+func makeTestTombstone(number int) tombstoneRecord {
+	return tombstoneRecord{tombstoneKey{Epoch: uint32(number), FileID: crypt.FileID{byte(number)}, VolumeID: 1}, 5}
+}
+
+func TestTombstoneLogEvictsOnlyWhatCatalogNoLongerLists(t *testing.T) {
+	const retainedCount, recordCount = 4, 100
+	path := filepath.Join(t.TempDir(), "tombstones")
+	log := newTombstoneLog(path, retainedCount)
+	isCovered := func(number int) bool { return log.coversGeneration(makeTestTombstone(number).Key.FileID, 1, 5) }
+	for number := range recordCount {
+		log.addRecord(makeTestTombstone(number), true)
+		if number == recordCount/2 && !isCovered(1) {
+			t.Fatal("a record was evicted before the first load from the catalog")
+		}
+		if number >= recordCount/2 {
+			startReceipt := log.getReceiptCount()
+			log.addRecord(makeTestTombstone(0), true)
+			log.finishLoad(0, 1, startReceipt)
+		}
+		testutil.RequireNoError(t, log.syncFile())
+	}
+	if !isCovered(0) || isCovered(1) || log.countRecords() > 3*retainedCount {
+		t.Fatalf("records 0 and 1 are present: %v and %v, among %d; expected only the first", isCovered(0), isCovered(1), log.countRecords())
+	}
+	log = newTombstoneLog(path, retainedCount)
+	if testutil.RequireNoError(t, log.loadFile()); !isCovered(0) {
+		t.Fatal("the file lacks the record that the catalog lists")
+	}
+}
 
 func TestTombstoneLogRetainsLatestSyncedRecords(t *testing.T) {
 	const retainedCount = 4
@@ -17,7 +50,8 @@ func TestTombstoneLogRetainsLatestSyncedRecords(t *testing.T) {
 		log, recordCount := newTombstoneLog(path, retainedCount), 0
 		for _, batchSize := range rapid.SliceOfN(rapid.IntRange(1, 3*retainedCount), 1, 5).Draw(t, "batch_sizes") {
 			for range batchSize {
-				log.addRecord(tombstoneRecord{tombstoneKey{VolumeID: uint64(recordCount)}, 5})
+				log.addRecord(makeTestTombstone(recordCount), true)
+				log.finishLoad(0, 1, log.getReceiptCount())
 				recordCount++
 			}
 			if err := log.syncFile(); err != nil {
@@ -37,9 +71,9 @@ func TestTombstoneLogRetainsLatestSyncedRecords(t *testing.T) {
 				}
 			}
 			for index := max(recordCount-retainedCount, 0); index < recordCount; index++ {
-				key, otherEpoch := tombstoneKey{VolumeID: uint64(index)}, tombstoneKey{Epoch: 1, VolumeID: uint64(index)}
-				if !log.coversGeneration(key, 5) || log.coversGeneration(key, 6) || log.coversGeneration(otherEpoch, 5) {
-					t.Fatalf("record %d of %d does not cover exactly generations up to 5 of epoch 0", index, recordCount)
+				id := makeTestTombstone(index).Key.FileID
+				if !log.coversGeneration(id, 1, 5) || log.coversGeneration(id, 1, 6) || log.coversGeneration(id, 2, 5) {
+					t.Fatalf("record %d of %d does not cover exactly generations up to 5 of volume 1", index, recordCount)
 				}
 			}
 		}

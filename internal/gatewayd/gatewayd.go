@@ -76,6 +76,9 @@ type Config struct {
 	// SizeScale is gateway.Config.SizeScale.
 	SizeScale float64
 	Logger    *slog.Logger
+
+	// onShardCount, if not nil, receives the shard count of each directory.
+	onShardCount func(shardCount uint32)
 }
 
 // daemon holds the components of a running gateway.
@@ -106,6 +109,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = unlock() }() // The lock also ends with the process.
+	fdtable.Reserve()
+	defer ballast.Reserve()()
+	return runForEachShardCount(ctx, config, func(ctx context.Context, config Config) error { return listenAndRun(ctx, config, tlsConfig) })
+}
+
+func listenAndRun(ctx context.Context, config Config, tlsConfig *tls.Config) error {
 	linkListener, err := net.Listen("tcp", config.LinkAddress)
 	if err != nil {
 		return fmt.Errorf("link address: %w", err)
@@ -116,9 +125,6 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("HTTP address: %w", err)
 	}
 	defer httpListener.Close()
-
-	fdtable.Reserve()
-	defer ballast.Reserve()()
 	return runDaemon(ctx, config, tlsConfig, linkListener, httpListener)
 }
 
@@ -219,6 +225,9 @@ func (d *daemon) getGateway(address string) link.Caller { return d.pool.Get(addr
 
 // applyDirectory receives directories that may be old. They serve only to reach peers and other servers.
 func (d *daemon) applyDirectory(directory *wire.Directory) {
+	if d.config.onShardCount != nil {
+		d.config.onShardCount(directory.GetSettings().GetShardCount())
+	}
 	d.peers.SetDirectory(directory)
 	syncutil.Notify(d.directoryChanges)
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -48,17 +46,10 @@ func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error
 	return summarizeBackup(header, recordBytes), err
 }
 
-// exportGroups fixes all groups' views at once, so that few changes fall between them, and then reads one after another.
+// exportGroups fixes all groups' views, and then reads one after another.
 func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
-	exports := make([]*wire.BeginExportResponse, groupCount)
-	var calls errgroup.Group
-	for groupID := range uint32(groupCount) {
-		calls.Go(func() (err error) {
-			exports[groupID], err = wire.BeginExport.Call(ctx, s.getLeader(groupID), &wire.BeginExportRequest{GroupId: groupID})
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
+	exports, err := s.fixViews(ctx, groupCount)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

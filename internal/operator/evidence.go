@@ -28,12 +28,16 @@ type evidence struct {
 	witnesses map[claim][]uint64
 	// tombstones has, for each file, the generation of each peer's tombstone.
 	tombstones map[crypt.FileID][]uint64
+	// marks has, for each generation, each peer's mark.
+	marks map[uint64][]wire.Mark
 	// digests has the SHA-256 of each generation that passed verification.
 	digests map[uint64][]byte
 }
 
 func newEvidence() *evidence {
-	return &evidence{witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]uint64{}, digests: map[uint64][]byte{}}
+	return &evidence{
+		witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]uint64{}, marks: map[uint64][]wire.Mark{}, digests: map[uint64][]byte{},
+	}
 }
 
 // addListing adds one peer's claims. A pack has one entry for each file, so any further ones are ignored.
@@ -44,6 +48,10 @@ func (e *evidence) addListing(peerID uint64, claims []claim) {
 			continue
 		}
 		isListed[c.fileID] = true
+		if mark, isMark := wire.DecodeMark(c.fileID[:], c.generation); isMark {
+			e.marks[mark.Generation] = append(e.marks[mark.Generation], mark)
+			continue
+		}
 		e.witnesses[c] = append(e.witnesses[c], peerID)
 		if c.sealedSize == 0 {
 			e.tombstones[c.fileID] = append(e.tombstones[c.fileID], c.generation)
@@ -61,6 +69,43 @@ func (e *evidence) countTombstones(c claim) (count int) {
 	return count
 }
 
+// summarizeMarks believes one peer about an acknowledgement, which only keeps a file, but not about a delete.
+func (e *evidence) summarizeMarks(generation uint64) *wire.MarkSummary {
+	summary := &wire.MarkSummary{}
+	var deleted []uint64
+	for _, mark := range e.marks[generation] {
+		if summary.Acknowledged = max(summary.Acknowledged, mark.Acknowledgement); mark.IsDeleted {
+			deleted = append(deleted, mark.Acknowledgement)
+		}
+	}
+	if slices.Sort(deleted); len(deleted) >= wire.MinWitnesses {
+		summary.Deleted = deleted[len(deleted)-wire.MinWitnesses]
+	}
+	return summary
+}
+
+// listMarks returns the summaries of the marked generations that are inherited or in batch.
+func (e *evidence) listMarks(inherited seqset.Set, batch []claim) map[uint64]*wire.MarkSummary {
+	summaries := map[uint64]*wire.MarkSummary{}
+	for generation := range e.marks {
+		if inherited.Contains(generation) {
+			summaries[generation] = e.summarizeMarks(generation)
+		}
+	}
+	for _, c := range batch {
+		if len(e.marks[c.generation]) > 0 {
+			summaries[c.generation] = e.summarizeMarks(c.generation)
+		}
+	}
+	return summaries
+}
+
+// mayBeAcknowledgedAfterDelete reports whether no delete is known to follow a generation's latest acknowledgement.
+func (e *evidence) mayBeAcknowledgedAfterDelete(generation uint64) bool {
+	summary := e.summarizeMarks(generation)
+	return summary.Acknowledged > summary.Deleted
+}
+
 // classification classifies a volume's claims.
 type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
@@ -68,6 +113,8 @@ type classification struct {
 	removed    []claim
 	// unconfirmed are the files that too few peers list.
 	unconfirmed []claim
+	// superseded are copies of deleted files, under generations that too few peers list to record them.
+	superseded []claim
 }
 
 // classifyClaims covers the claims about unknown generations, and the tombstones of inherited ones.
@@ -80,7 +127,8 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 		isUnknown, witnessCount := unknown.Contains(c.generation), len(e.witnesses[c])
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
-		case e.countTombstones(c) >= wire.MinWitnesses:
+		// The catalog compares the marks of an inherited generation with its own record.
+		case e.countTombstones(c) >= wire.MinWitnesses && !(isUnknown && e.mayBeAcknowledgedAfterDelete(c.generation)):
 			// One peer must not attach a deleted file to the generation of another.
 			tombstone := claim{generation: c.generation, fileID: c.fileID}
 			if c != tombstone {
@@ -88,6 +136,8 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 			}
 			if witnessCount >= wire.MinWitnesses || !isUnknown {
 				result.removed = append(result.removed, c)
+			} else if c != tombstone {
+				result.superseded = append(result.superseded, c)
 			}
 		case !isUnknown || c.sealedSize == 0:
 		case witnessCount >= minCopies:

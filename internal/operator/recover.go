@@ -29,7 +29,7 @@ const (
 	progressInterval = 5 * time.Second
 	// maxRecoveryPasses bounds the repetitions of a run during which a shard records a rollback.
 	maxRecoveryPasses = 3
-	// maxReportedFiles bounds RecoveryReport.FirstRecoveredFiles.
+	// maxReportedFiles bounds each list of files in a RecoveryReport.
 	maxReportedFiles = 1000
 )
 
@@ -57,6 +57,8 @@ type RecoveryReport struct {
 	RecoveredFiles int64 `json:"recovered_files"`
 	// DeletedFiles were in the catalog, and the peers' tombstones show that they were deleted in the lost history.
 	DeletedFiles int64 `json:"deleted_files"`
+	// KeptFiles have such tombstones too, but may have been acknowledged again after the delete.
+	KeptFiles int64 `json:"kept_files"`
 	// MergedFiles had copies under two generations, of which one was removed.
 	MergedFiles int64 `json:"merged_files"`
 	// AwaitedPeers are unexpired and not inventoried. Until there are none, an absent hash is answered with 503.
@@ -68,6 +70,7 @@ type RecoveryReport struct {
 	WrongShardFiles  int64 `json:"wrong_shard_files"`
 	NameReport
 	FirstRecoveredFiles []RecoveredFile `json:"first_recovered_files,omitempty"`
+	FirstKeptFiles      []RecoveredFile `json:"first_kept_files,omitempty"`
 }
 
 // IsComplete reports whether everything that the online peers have is recorded.
@@ -89,6 +92,7 @@ type recovery struct {
 	// reports has the latest counts of each volume.
 	reports      map[uint64]RecoveryReport
 	firstFiles   []RecoveredFile
+	keptFiles    map[crypt.FileID]RecoveredFile
 	lastProgress time.Time
 }
 
@@ -105,6 +109,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	r := &recovery{
 		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),
 		peersByVolume: map[uint64][]uint64{}, failedPeerIDs: map[uint64]bool{}, reports: map[uint64]RecoveryReport{},
+		keptFiles: map[crypt.FileID]RecoveredFile{},
 	}
 	defer r.view.Close()
 	for pass := 1; ; pass++ {
@@ -153,6 +158,7 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	total := &RecoveryReport{
 		PeersListed: int64(len(peerIDs)), PeersFailed: int64(len(r.failedPeerIDs)), Volumes: int64(len(r.reports)), FirstRecoveredFiles: r.firstFiles,
 	}
+	total.KeptFiles, total.FirstKeptFiles = int64(len(r.keptFiles)), r.listKeptFiles()
 	for _, report := range r.reports {
 		total.RecoveredFiles += report.RecoveredFiles
 		total.DeletedFiles += report.DeletedFiles
@@ -287,6 +293,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
 		request.Shard, request.VolumeId, request.Copies = shard, volumeID, listed.listCopies(batch)
+		request.Marks = listed.listMarks(seqset.Set(state.Inherited), batch)
 		response, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request)
 		if err != nil {
 			return nil, err
@@ -294,6 +301,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		report.RecoveredFiles += response.RecoveredCount
 		report.DeletedFiles += response.DeletedCount
 		report.MergedFiles += response.MergedCount
+		r.recordKeptFiles(ctx, volumeID, response.KeptFiles, listed)
 		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
 	}
 	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
@@ -301,6 +309,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 			return report, err
 		}
 	}
+	r.removeSupersededCopies(ctx, volumeID, result.superseded, listed)
 	commitFiles := func(claims []claim, makeRequest func([]*wire.FileEntry) *wire.RecoverVolumeRequest) error {
 		for batch := range slices.Chunk(claims, maxCommandFiles) {
 			duplicates, err := commit(batch, makeRequest(makeEntries(batch)))

@@ -230,6 +230,9 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 		}
 		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
+		if !isSurplus {
+			request.Files = wire.AppendDeleteMarks(files)
+		}
 		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)
 		if cancel(); err != nil {
 			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)

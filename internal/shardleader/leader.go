@@ -80,6 +80,8 @@ type Leader struct {
 	maintenance   *maintenance
 	history       *historyMonitor
 	status        atomic.Pointer[wire.ShardStatus]
+	// recoveryCount counts the commands of holdfast recover that may have changed which generations are live.
+	recoveryCount atomic.Uint64
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
 	// replacements merges the evictions that uploads of one file wait for.
@@ -110,6 +112,7 @@ func New(config Config) *Leader {
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
+	l.Group = markingGroup{l.Group, l, config.Network}
 	l.maintenance = newMaintenance(l)
 	l.history = newHistoryMonitor(l)
 	return l
@@ -120,6 +123,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.term = ctx
 	l.history.beginTerm(ctx)
 	l.raiseCopyLimit(ctx)
+	l.raiseShardVersion(ctx)
 	close(l.hasStarted)
 	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
 	l.maintenance.run(ctx)

@@ -136,7 +136,10 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
 		err = l.leases.waitForGateways(ctx, deleteCount)
 	}
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return response, l.describeUnrecordedCopies(ctx, request, response)
 }
 
 // WatchDeletes passes deletes to a gateway and renews its lease.
@@ -159,7 +162,7 @@ func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesReq
 	l.leases.renew(request.GatewayId)
 	response := &wire.WatchDeletesResponse{
 		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
-		HistoryPosition: l.history.encodePosition(),
+		HistoryPosition: l.history.encodePosition(), TombstoneVersion: l.getTombstoneVersion(),
 	}
 	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
 		return response, nil

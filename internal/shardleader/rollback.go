@@ -81,6 +81,7 @@ func (h *historyMonitor) run(ctx context.Context) {
 		if h.beginTerm(ctx); !h.hasBegunTerm() {
 			continue
 		}
+		h.raiseShardVersion(ctx)
 		if err := h.assessPeerEvidence(ctx); err != nil {
 			h.Logger.Debug("the peers' evidence of a rollback was not recorded", "error", err)
 		}
@@ -171,7 +172,7 @@ func (l *Leader) ConfirmFileAbsence(fileID []byte) error {
 			}
 			return link.Errorf(link.CodeUnavailable, "holdfast recover found the file on too few peers; run it again, or with --min-copies 1")
 		}
-		if isDeleted, err := catalog.IsDeletedSinceRollback(reader, fileID); isDeleted || err != nil {
+		if isDeleted, err := catalog.IsDeletedSinceRollback(reader, l.Shard.GetMeta(), fileID); isDeleted || err != nil {
 			return err
 		}
 		return link.Errorf(link.CodeUnavailable, "the catalog went back in time, and holdfast recover has not inventoried every unexpired peer")

@@ -15,6 +15,9 @@ import (
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
 func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
 	l.waitForTerm() // No generation is issued before the term is on record.
+	if err := l.expireRestoredSlots(ctx, request.FileId); err != nil {
+		return nil, err
+	}
 	var file *catalogpb.FileRecord
 	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {
@@ -30,6 +33,23 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 		}
 	}
 	return plan.encode(file), nil
+}
+
+// expireRestoredSlots frees the slots that absent peers have of content which was unfinished at a rollback.
+func (l *Leader) expireRestoredSlots(ctx context.Context, fileID []byte) error {
+	file, err := l.readFile(fileID)
+	if err != nil || !catalog.IsUnfinishedAtRollback(file) {
+		return err
+	}
+	volume := l.getVolume(file.VolumeId)
+	for _, holder := range volume.Holders {
+		if l.getClass(&holder).includes(classExpirable) && l.confirmAbsence(ctx, holder.PeerID) {
+			if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // planIntent chooses the targets of a file's generation.

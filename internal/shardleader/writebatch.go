@@ -63,6 +63,10 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		if _, err := crypt.ParseFileID(write.BeginUpload.FileId); err != nil {
 			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
 		}
+		if file, err := l.readFile(write.BeginUpload.FileId); err == nil && catalog.IsUnfinishedAtRollback(file) {
+			// BeginUpload may first have to expire holders.
+			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, nil
+		}
 		return l.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
 			if plan := l.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
 				return &wire.ShardWriteResult{BeginUpload: plan.encode(file)}

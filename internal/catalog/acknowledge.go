@@ -1,0 +1,90 @@
+package catalog
+
+// A rollback can undo a delete, and the file can then be acknowledged again under the generation that the peers'
+// tombstones name. Any term may follow a rollback, so every acknowledgement of an earlier term's generation is numbered
+// with the term's generation base. A delete passes that number to the peers, and recovery obeys only tombstones that
+// have the latest. After a known rollback the peers get the number at once, because this history may be lost too.
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// PendingMark is a mark that the leader sends to a volume's holders before it answers.
+type PendingMark struct {
+	VolumeID uint64
+	wire.Mark
+}
+
+// NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation.
+func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
+	return meta.CatalogVersion >= wire.CatalogVersion3 && !isOfCurrentTerm(meta, file.VolumeId) && file.Generation <= meta.GenerationBase
+}
+
+// markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.
+func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord) {
+	if NeedsAcknowledgement(t.meta, file) {
+		if file.Acknowledgement = t.meta.GenerationBase; t.getVolume(file.VolumeId).Inherited.Contains(file.Generation) {
+			t.addPendingMark(file)
+		}
+	}
+}
+
+func (t *shardTransaction) addPendingMark(file *catalogpb.FileRecord) {
+	if file.Acknowledgement != 0 {
+		t.marks = append(t.marks, PendingMark{file.VolumeId, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}})
+	}
+}
+
+func (t *shardTransaction) acknowledgeFile(command *wire.GenerationRequest) Result {
+	file := t.readFile(command.FileId)
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
+		return reject(link.CodeNotFound, "generation %d of volume %016x is not live", command.Generation, command.VolumeId)
+	}
+	t.markAcknowledged(file)
+	t.write(makeFileKey(command.FileId), file)
+	return Result{}
+}
+
+// recordDeleteMark makes the orders that remove a file's generation name the acknowledgement that the delete follows.
+func (t *shardTransaction) recordDeleteMark(fileID []byte, file *catalogpb.FileRecord) {
+	if file.Acknowledgement != 0 {
+		entry := t.readManifestEntry(file.VolumeId, file.Generation)
+		entry.Acknowledgement = file.Acknowledgement
+		t.write(makeKey(prefixManifest, file.VolumeId, file.Generation), entry)
+	}
+}
+
+// getListedAcknowledgement returns the latest acknowledgement that the peers list. No history has issued a higher one
+// than the base, so a peer that lies delays no later delete.
+func (t *shardTransaction) getListedAcknowledgement(command *wire.RecoverVolumeRequest, generation uint64) uint64 {
+	if !t.hasCatalogVersion3() {
+		return 0
+	}
+	return min(command.Marks[generation].GetAcknowledged(), t.meta.GenerationBase)
+}
+
+// adoptMarks records the acknowledgements of lost histories, so that they hold while their peers are offline.
+func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolumeRequest) {
+	inherited := volume.Inherited.Intersect(volume.Live)
+	for generation := range command.Marks {
+		// Each generation has its own record, so the order has no effect.
+		if listed := t.getListedAcknowledgement(command, generation); listed != 0 && inherited.Contains(generation) {
+			fileID := t.readManifestEntry(volume.ID, generation).FileId
+			if file := t.readFile(fileID); file.Acknowledgement < listed {
+				file.Acknowledgement = listed
+				t.write(makeFileKey(fileID), file)
+			}
+		}
+	}
+}
+
+// mayBeAcknowledgedAfterDelete reports whether the peers' marks fail to show that a delete followed a file's last
+// acknowledgement. Before catalog version 3, acknowledgements have no numbers.
+func mayBeAcknowledgedAfterDelete(file *catalogpb.FileRecord, command *wire.RecoverVolumeRequest) bool {
+	if file.Acknowledgement == 0 {
+		return file.IsReacknowledged
+	}
+	return command.Marks[file.Generation].GetDeleted() < file.Acknowledgement
+}

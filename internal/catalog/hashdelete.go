@@ -1,0 +1,119 @@
+package catalog
+
+// After a rollback, peers can have generations of a file that the shard has no record of, and an expired peer can
+// bring one back at any time. So from its first rollback on, a shard keeps a record of each delete by hash. Recovery
+// kills the generations that were issued before the delete, and recovers any that may have been issued after it.
+//
+// Before catalog version 3 a record is empty. It then covers every generation, and lasts only as long as one recovery.
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// volumeCounterGap is the most volumes that a shard is assumed to have created in a lost history. Volume IDs are
+// distinct without it; it orders them before the deletes that follow the rollback.
+const volumeCounterGap = 1 << 20
+
+func (t *shardTransaction) skipLostVolumeCounters() {
+	// No number of rollbacks may use up the volume IDs.
+	if t.hasCatalogVersion3() && t.meta.NextVolumeCounter < wire.MaxVolumeCounter/2 {
+		t.meta.NextVolumeCounter += volumeCounterGap
+	}
+}
+
+// recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
+// says nothing about the references of a lost history.
+func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
+	if len(command.Reference) == 0 {
+		t.forgetUnconfirmedCopy(command.FileId)
+	}
+	switch history, key := t.meta.History, makeIDKey(prefixHashDelete, command.FileId); {
+	case history == nil:
+		file.DeletedEpoch = t.meta.Epoch
+	case len(command.Reference) > 0:
+	case history.RollbackTimeMs != 0 && t.hasCatalogVersion3():
+		t.write(key, &catalogpb.HashDeleteRecord{
+			RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId,
+			NextVolumeCounter: t.meta.NextVolumeCounter, GenerationBase: t.meta.GenerationBase,
+		})
+	case history.MayLackFiles:
+		t.write(key, &catalogpb.HashDeleteRecord{})
+	}
+}
+
+func hasBound(record *catalogpb.HashDeleteRecord) bool { return record.RollbackTimeMs != 0 }
+
+// forgetHashDeletes follows a restore, or a rollback that a gateway has proved. The lost history then need not descend
+// from this state, so the records' numbers do not order its uploads.
+func (t *shardTransaction) forgetHashDeletes() {
+	t.fail(t.batch.DeleteRange(makeKey(prefixHashDelete), makeKey(prefixHashDelete+1), nil))
+}
+
+// clearRecoveryTables removes the records that last for one recovery.
+func (t *shardTransaction) clearRecoveryTables() {
+	t.fail(t.batch.DeleteRange(makeKey(prefixInventoried), makeKey(prefixInventoried+1), nil))
+	t.fail(scanRecords(t.batch, prefixHashDelete, func(key []byte, record *catalogpb.HashDeleteRecord) error {
+		if !hasBound(record) {
+			t.remove(key)
+		}
+		return nil
+	}))
+}
+
+// isDeletedByClient reports whether a client deleted a file after a volume's unknown generation of it was issued.
+func (t *shardTransaction) isDeletedByClient(volumeID uint64, entry *wire.FileEntry) bool {
+	if t.meta.History == nil {
+		return t.readFile(entry.FileId).DeletedEpoch == t.meta.Epoch
+	}
+	record := &catalogpb.HashDeleteRecord{}
+	if !t.read(makeIDKey(prefixHashDelete, entry.FileId), record) {
+		return false
+	}
+	bound := makeDeleteBound(record)
+	return bound == nil || wire.IsVolumeBeforeBound(volumeID, bound.VolumeId) && entry.Generation <= bound.Generation
+}
+
+// makeDeleteBound excludes every later upload, which goes to a volume of the delete's term, to one of a later term, or
+// above the generation base of an earlier one. It returns nil for an empty record.
+func makeDeleteBound(record *catalogpb.HashDeleteRecord) *wire.FileVersion {
+	if !hasBound(record) {
+		return nil
+	}
+	volumeID := wire.MakeVolumeID(0, wire.GetTermTag(record.TermId), min(record.NextVolumeCounter, wire.MaxVolumeCounter))
+	return &wire.FileVersion{VolumeId: volumeID, Generation: record.GenerationBase}
+}
+
+// ReadDeleteBound returns the DeleteBound of a wire.DeleteFileResponse, or nil if no delete of the file is on record.
+func ReadDeleteBound(reader pebble.Reader, fileID []byte) (*wire.FileVersion, error) {
+	record := &catalogpb.HashDeleteRecord{}
+	_, err := readRecord(reader, makeIDKey(prefixHashDelete, fileID), record)
+	return makeDeleteBound(record), err
+}
+
+// IsDeletedSinceRollback reports whether a client deleted a file by hash after the last rollback in meta.
+// A rollback always begins a term, so a delete of the current term follows it even if it was recorded later.
+func IsDeletedSinceRollback(reader pebble.Reader, meta *catalogpb.ShardMeta, fileID []byte) (bool, error) {
+	record := &catalogpb.HashDeleteRecord{}
+	found, err := readRecord(reader, makeIDKey(prefixHashDelete, fileID), record)
+	return found && (!hasBound(record) || record.RollbackTimeMs == meta.History.GetRollbackTimeMs() || record.TermId == meta.History.GetTermId()), err
+}
+
+// mayBeReplacedByRecovery reports whether the generation that a delete by hash expects is gone although no client need
+// have deleted it. Such a delete must start again, because the content may remain under another generation.
+func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) bool {
+	expected, isCommitted := command.Expected, file.State == catalogpb.FileRecord_STATE_COMMITTED
+	switch {
+	case expected.GetGeneration() == 0, isCommitted && expected.VolumeId == file.VolumeId && expected.Generation == file.Generation:
+		return false
+	case isCommitted && file.IsReacknowledged:
+		return true
+	case !t.meta.History.GetMayLackFiles():
+		return false
+	}
+	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.FileId)
+	t.fail(err)
+	return !isDeleted
+}

@@ -1,0 +1,145 @@
+//go:build unix
+
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+const (
+	bucketPath = "/v1/buckets/archive"
+	photoPath  = bucketPath + "/objects/photo"
+)
+
+// undoDelete restores a backup of a named file that was deleted since, while three of its holders were offline.
+func (c testCluster) undoDelete() (file clustertest.File, backupPath string, holders []string) {
+	content := clustertest.MakeContent(1000)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, photoPath, content)
+	file, holders = c.uploadToAll(content)
+	backupPath = c.takeBackup()
+	list, err := c.API.ListCopies(c.T.Context(), file.Hash)
+	c.Require(err)
+	var offline []string
+	groups := map[string]bool{}
+	for _, entry := range list.Copies {
+		if !groups[entry.ChurnGroup] && len(offline) < 3 {
+			groups[entry.ChurnGroup], offline = true, append(offline, entry.Peer)
+		}
+	}
+	c.ApplyToNodes(c.KillNode, offline...)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, photoPath, nil)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, len(offline))
+	c.restoreBackup(backupPath, offline...)
+	return file, backupPath, offline
+}
+
+func (c testCluster) confirmFile(file clustertest.File) error {
+	isConfirmed, err := c.API.Confirm(c.T.Context(), file.Hash)
+	if err == nil && !isConfirmed {
+		err = errors.New("the file is not confirmed")
+	}
+	return err
+}
+
+func TestRecoverKeepsFileAcknowledgedAfterRestore(t *testing.T) {
+	for name, acknowledge := range map[string]func(c testCluster, file clustertest.File) error{
+		"upload": func(c testCluster, file clustertest.File) error {
+			_, err := c.API.PutBytes(c.T.Context(), file.Content)
+			return err
+		},
+		"confirmation": testCluster.confirmFile,
+		"copy": func(c testCluster, _ clustertest.File) error {
+			source, err := c.API.StatObject(c.T.Context(), client.Name{Bucket: "archive", Key: "photo"})
+			if err == nil {
+				_, err = c.API.CopyObject(c.T.Context(), source, client.Name{Bucket: "archive", Key: "copy"}, client.CopyOptions{})
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			file, backupPath, _ := c.undoDelete()
+			c.WaitUntil(func() error { return acknowledge(c, file) })
+			// The second restore loses the catalog's record of the acknowledgement.
+			c.restoreBackup(backupPath)
+			if report := c.runRecover(cliutil.ExitSuccess); report.DeletedFiles != 0 || report.KeptFiles != 1 || report.FirstKeptFiles[0].SHA256 != file.Hash {
+				t.Fatalf("recover reported %+v; expected it to keep %s", report, file.Hash)
+			}
+			if response := c.RequireStatus(http.StatusOK, http.MethodGet, photoPath, nil); !bytes.Equal(response.Body, file.Content) {
+				t.Fatal("the name has other content")
+			}
+		})
+	}
+}
+
+func TestRecoverWithoutBackupKeepsFileAcknowledgedAfterRestore(t *testing.T) {
+	c := startCluster(t, nil)
+	file, _, _ := c.undoDelete()
+	c.WaitUntil(func() error { return c.confirmFile(file) })
+	c.wipeCoordinators()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards", "1")
+	c.WaitUntil(func() error {
+		if report := c.runRecoverWithAnyExitCode(); len(report.FirstRecoveredFiles) != 1 || report.FirstRecoveredFiles[0].SHA256 != file.Hash {
+			return fmt.Errorf("recover reported %+v; expected %s", report, file.Hash)
+		}
+		return nil
+	})
+}
+
+func TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement(t *testing.T) {
+	c := startCluster(t, nil)
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	c.restoreBackup(c.takeBackup())
+	c.runRecover(cliutil.ExitSuccess)
+	c.WaitUntil(func() error { return c.confirmFile(file) })
+	backupPath := c.takeBackup()
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 1)
+	c.restoreBackup(backupPath, holders[0])
+	if report := c.runRecover(cliutil.ExitSuccess); report.DeletedFiles != 1 || report.KeptFiles != 0 {
+		t.Fatalf("recover reported %+v; expected one deleted file", report)
+	}
+	c.WaitForDiskCopies(file, 0)
+}
+
+func TestRecoverKeepsAcknowledgedFileWhileMarkedHoldersAreOffline(t *testing.T) {
+	c := startCluster(t, nil)
+	file, backupPath, holders := c.undoDelete()
+	others := c.listOtherPeers(holders)
+	c.ApplyToNodes(c.KillNode, others...)
+	c.WaitUntil(func() error { return c.confirmFile(file) })
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.restoreBackup(backupPath, others...)
+	var symptom error
+	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 0 {
+		symptom = fmt.Errorf("recover deleted %d files", report.DeletedFiles)
+	}
+	testutil.ExpectFailure(t, "a second restore loses an acknowledgement whose holders are all offline", symptom)
+}
+
+func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
+	c := startCluster(t, nil)
+	backupPath := c.takeBackup()
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.deleteByHash(file)
+	c.Upload(file.Content)
+	c.WaitForDiskCopies(file, len(holders))
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 1)
+	c.restoreBackup(backupPath, holders[0])
+	c.runRecover(cliutil.ExitSuccess)
+	c.WaitForDiskCopies(file, 0)
+}
