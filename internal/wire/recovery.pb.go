@@ -601,7 +601,9 @@ type RecoverVolumeRequest struct {
 	// Verified files that too few peers list. They stay unrecorded, but are not called absent. It needs catalog version 2.
 	UnconfirmedFiles []*FileEntry `protobuf:"bytes,7,rep,name=unconfirmed_files,json=unconfirmedFiles,proto3" json:"unconfirmed_files,omitempty"`
 	// By generation, what the peers' marks show. It needs catalog version 3.
-	Marks         map[uint64]*MarkSummary `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Marks map[uint64]*MarkSummary `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By generation, the SHA-256 of files and unconfirmed_files. It needs catalog version 3.
+	Sha256        map[uint64][]byte `protobuf:"bytes,9,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *RecoverVolumeRequest) GetUnconfirmedFiles() []*FileEntry {
 func (x *RecoverVolumeRequest) GetMarks() map[uint64]*MarkSummary {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetSha256() map[uint64][]byte {
+	if x != nil {
+		return x.Sha256
 	}
 	return nil
 }
@@ -957,6 +966,164 @@ func (x *RecoverVolumeResponse) GetKeptFiles() []*FileEntry {
 	return nil
 }
 
+// ListRecoveredFilesRequest reads a page of the live files that holdfast recover has recorded, in order of file ID.
+type ListRecoveredFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AfterFileId   []byte                 `protobuf:"bytes,2,opt,name=after_file_id,json=afterFileId,proto3" json:"after_file_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecoveredFilesRequest) Reset() {
+	*x = ListRecoveredFilesRequest{}
+	mi := &file_wire_recovery_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecoveredFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecoveredFilesRequest) ProtoMessage() {}
+
+func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecoveredFilesRequest.ProtoReflect.Descriptor instead.
+func (*ListRecoveredFilesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListRecoveredFilesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListRecoveredFilesRequest) GetAfterFileId() []byte {
+	if x != nil {
+		return x.AfterFileId
+	}
+	return nil
+}
+
+// ListRecoveredFilesResponse is empty after the last page.
+type ListRecoveredFilesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*RecoveredFile       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecoveredFilesResponse) Reset() {
+	*x = ListRecoveredFilesResponse{}
+	mi := &file_wire_recovery_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecoveredFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecoveredFilesResponse) ProtoMessage() {}
+
+func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecoveredFilesResponse.ProtoReflect.Descriptor instead.
+func (*ListRecoveredFilesResponse) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListRecoveredFilesResponse) GetFiles() []*RecoveredFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type RecoveredFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	SealedSize    int64                  `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredFile) Reset() {
+	*x = RecoveredFile{}
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredFile) ProtoMessage() {}
+
+func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredFile.ProtoReflect.Descriptor instead.
+func (*RecoveredFile) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecoveredFile) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+func (x *RecoveredFile) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *RecoveredFile) GetSealedSize() int64 {
+	if x != nil {
+		return x.SealedSize
+	}
+	return 0
+}
+
 // CheckShardRequest classifies the files of a page of volumes.
 type CheckShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1143,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1155,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1168,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -1067,7 +1234,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1246,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1259,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -1139,7 +1306,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1318,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1331,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -1222,7 +1389,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1401,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1414,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckFilesRequest) GetShard() uint32 {
@@ -1281,7 +1448,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1460,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1473,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckFilesResponse) GetFindings() []*Finding {
@@ -1327,7 +1494,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1506,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1519,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1378,7 +1545,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1557,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1570,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1424,7 +1591,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1603,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1616,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1478,7 +1645,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1657,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1670,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorStatus) GetHasRoster() bool {
@@ -1535,7 +1702,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1714,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1727,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1608,7 +1775,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1787,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1800,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1652,7 +1819,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1831,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1844,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1728,7 +1895,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xe8\x04\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xec\x05\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1737,14 +1904,18 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x06copies\x18\x05 \x03(\v2\x19.holdfast.wire.PeerCopiesR\x06copies\x12G\n" +
 	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x12E\n" +
 	"\x11unconfirmed_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\x10unconfirmedFiles\x12D\n" +
-	"\x05marks\x18\b \x03(\v2..holdfast.wire.RecoverVolumeRequest.MarksEntryR\x05marks\x1aO\n" +
+	"\x05marks\x18\b \x03(\v2..holdfast.wire.RecoverVolumeRequest.MarksEntryR\x05marks\x12G\n" +
+	"\x06sha256\x18\t \x03(\v2/.holdfast.wire.RecoverVolumeRequest.Sha256EntryR\x06sha256\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.holdfast.wire.MarkSummaryR\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.holdfast.wire.MarkSummaryR\x05value:\x028\x01\x1a9\n" +
+	"\vSha256Entry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"K\n" +
 	"\vMarkSummary\x12\"\n" +
 	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\x04R\adeleted\"\x8d\x01\n" +
@@ -1764,7 +1935,17 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
 	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\x127\n" +
 	"\n" +
-	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\"\x88\x02\n" +
+	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\"U\n" +
+	"\x19ListRecoveredFilesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
+	"\rafter_file_id\x18\x02 \x01(\fR\vafterFileId\"P\n" +
+	"\x1aListRecoveredFilesResponse\x122\n" +
+	"\x05files\x18\x01 \x03(\v2\x1c.holdfast.wire.RecoveredFileR\x05files\"a\n" +
+	"\rRecoveredFile\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1f\n" +
+	"\vsealed_size\x18\x03 \x01(\x03R\n" +
+	"sealedSize\"\x88\x02\n" +
 	"\x11CheckShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x06R\rfirstVolumeId\x12&\n" +
@@ -1834,73 +2015,79 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_recovery_proto_goTypes = []any{
-	(*BackupHeader)(nil),            // 0: holdfast.wire.BackupHeader
-	(*StateChunk)(nil),              // 1: holdfast.wire.StateChunk
-	(*BeginExportRequest)(nil),      // 2: holdfast.wire.BeginExportRequest
-	(*BeginExportResponse)(nil),     // 3: holdfast.wire.BeginExportResponse
-	(*ReadExportRequest)(nil),       // 4: holdfast.wire.ReadExportRequest
-	(*StageRestoreRequest)(nil),     // 5: holdfast.wire.StageRestoreRequest
-	(*FinishRestoreRequest)(nil),    // 6: holdfast.wire.FinishRestoreRequest
-	(*ListVolumesResponse)(nil),     // 7: holdfast.wire.ListVolumesResponse
-	(*VolumeRequest)(nil),           // 8: holdfast.wire.VolumeRequest
-	(*RecoveryState)(nil),           // 9: holdfast.wire.RecoveryState
-	(*RecoverVolumeRequest)(nil),    // 10: holdfast.wire.RecoverVolumeRequest
-	(*MarkSummary)(nil),             // 11: holdfast.wire.MarkSummary
-	(*Merge)(nil),                   // 12: holdfast.wire.Merge
-	(*PeerCopies)(nil),              // 13: holdfast.wire.PeerCopies
-	(*RecoverVolumeResponse)(nil),   // 14: holdfast.wire.RecoverVolumeResponse
-	(*CheckShardRequest)(nil),       // 15: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),      // 16: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                 // 17: holdfast.wire.Finding
-	(*CheckFilesRequest)(nil),       // 18: holdfast.wire.CheckFilesRequest
-	(*CheckFilesResponse)(nil),      // 19: holdfast.wire.CheckFilesResponse
-	(*CheckReferencesRequest)(nil),  // 20: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil), // 21: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),        // 22: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),       // 23: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),           // 24: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),        // 25: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),       // 26: holdfast.wire.FindPeersResponse
-	nil,                             // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                             // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry
-	nil,                             // 29: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),               // 30: holdfast.wire.Directory
-	(*FileEntry)(nil),               // 31: holdfast.wire.FileEntry
-	(*Copy)(nil),                    // 32: holdfast.wire.Copy
-	(*FileReference)(nil),           // 33: holdfast.wire.FileReference
-	(*GroupMembers)(nil),            // 34: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),              // 35: holdfast.wire.PeerRecord
+	(*BackupHeader)(nil),               // 0: holdfast.wire.BackupHeader
+	(*StateChunk)(nil),                 // 1: holdfast.wire.StateChunk
+	(*BeginExportRequest)(nil),         // 2: holdfast.wire.BeginExportRequest
+	(*BeginExportResponse)(nil),        // 3: holdfast.wire.BeginExportResponse
+	(*ReadExportRequest)(nil),          // 4: holdfast.wire.ReadExportRequest
+	(*StageRestoreRequest)(nil),        // 5: holdfast.wire.StageRestoreRequest
+	(*FinishRestoreRequest)(nil),       // 6: holdfast.wire.FinishRestoreRequest
+	(*ListVolumesResponse)(nil),        // 7: holdfast.wire.ListVolumesResponse
+	(*VolumeRequest)(nil),              // 8: holdfast.wire.VolumeRequest
+	(*RecoveryState)(nil),              // 9: holdfast.wire.RecoveryState
+	(*RecoverVolumeRequest)(nil),       // 10: holdfast.wire.RecoverVolumeRequest
+	(*MarkSummary)(nil),                // 11: holdfast.wire.MarkSummary
+	(*Merge)(nil),                      // 12: holdfast.wire.Merge
+	(*PeerCopies)(nil),                 // 13: holdfast.wire.PeerCopies
+	(*RecoverVolumeResponse)(nil),      // 14: holdfast.wire.RecoverVolumeResponse
+	(*ListRecoveredFilesRequest)(nil),  // 15: holdfast.wire.ListRecoveredFilesRequest
+	(*ListRecoveredFilesResponse)(nil), // 16: holdfast.wire.ListRecoveredFilesResponse
+	(*RecoveredFile)(nil),              // 17: holdfast.wire.RecoveredFile
+	(*CheckShardRequest)(nil),          // 18: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),         // 19: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                    // 20: holdfast.wire.Finding
+	(*CheckFilesRequest)(nil),          // 21: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),         // 22: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),     // 23: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),    // 24: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),           // 25: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),          // 26: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),              // 27: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),           // 28: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),          // 29: holdfast.wire.FindPeersResponse
+	nil,                                // 30: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MarksEntry
+	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	nil,                                // 33: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),                  // 34: holdfast.wire.Directory
+	(*FileEntry)(nil),                  // 35: holdfast.wire.FileEntry
+	(*Copy)(nil),                       // 36: holdfast.wire.Copy
+	(*FileReference)(nil),              // 37: holdfast.wire.FileReference
+	(*GroupMembers)(nil),               // 38: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),                 // 39: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	30, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	34, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	30, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	31, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	31, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	34, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	35, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	35, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
 	13, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	27, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	31, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	28, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
-	31, // 9: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	29, // 10: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	17, // 11: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	31, // 12: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	32, // 13: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	17, // 14: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	33, // 15: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	22, // 16: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	24, // 17: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	34, // 18: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	35, // 19: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 20: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 21: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	35, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	31, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
+	32, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	35, // 10: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	17, // 11: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 12: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 13: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 14: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 15: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 16: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 17: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 18: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 19: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 20: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 21: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 22: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 23: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -1918,7 +2105,7 @@ func file_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
