@@ -3,13 +3,15 @@
 **Found by** a model tester of the peer, with a read-only disk, a drive that was mounted after the start, and a pack that was moved away and put back.
 
 **Cause.** Packs were opened only for writing, and a start needed writes. The peer recognised its directory by the key, which a second enrolment on the empty mount
-point had changed. The store looked for deleted packs, but not for returned ones. A pack with an unreadable index block served nothing, and a search omitted copies that had one damaged chunk.
+point had changed. The store looked for deleted packs, but not for returned ones. A pack with an unreadable index block served nothing, and a search omitted copies that had one damaged chunk. A gateway searched the peers only after a stale lookup, although the
+catalog omits a returned holder until its copies are read back.
 
 **Fix.** A file that cannot be opened for writing is opened for reading, and a read-only peer stays online without accepting copies, so it is also a source for repairs.
 A peer that started without an identity changes to any identity of its cluster that appears. The store finds returned packs, and serves a pack with an unreadable index from its index copy.
-`Locate` lists damaged copies too.
+`Locate` lists damaged copies too, and every read that fails on all holders searches the online peers.
 
 **Tests.** `TestPeerStartsAndServesOnReadOnlyDisk`, `TestReadOnlyDiskServesUntilAReadFails`, `TestDriveThatIsMountedAfterStartIsUsed`, `TestReturnedPackIsFound`,
-`TestLocateListsPartlyDamagedCopy` and `TestPackWithUnreadableIndexServesItsCopies`.
+`TestLocateListsPartlyDamagedCopy`, `TestFailedReadFindsHolderThatCatalogLacks` and `TestPackWithUnreadableIndexServesItsCopies`.
 
-**Cost.** A read-only peer's copies count toward `floor`, and its removals wait until it is writable. Copies that a peer took before its drive was mounted are hidden by the mount, and stop counting.
+**Cost.** A read of an unreachable file asks every online peer, within the existing rate limit, and can answer 503 up to 5 s later.
+A read-only peer's copies count toward `floor`, and its removals wait until it is writable. Copies that a peer took before its drive was mounted are hidden by the mount, and stop counting.

@@ -91,8 +91,8 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *rea
 	return content, err
 }
 
-// retryFetch follows a read from the location failed, which returned err. It ends with the holders of a current
-// location or of a search of all peers, so no stale location hides a holder. Each reader repeats the lookup itself: a
+// retryFetch follows a read from the location failed, which returned err. It ends with a search of all peers,
+// because even a current location omits a peer whose copies the leader has yet to read back. Each reader repeats the lookup itself: a
 // "not found" inside a shared fetch could predate a later reader.
 func retryFetch(ctx context.Context, failed *location, readFile func(resolution) error, err error, isQuickFailure bool) error {
 	for _, mode := range []lookupMode{lookupFresh, lookupPeers} {
@@ -105,8 +105,7 @@ func retryFetch(ctx context.Context, failed *location, readFile func(resolution)
 		case hasNewHolders(fresh.file, failed) || (isQuickFailure && syncutil.Sleep(ctx, retryDelay)):
 			err = readFile(fresh)
 		}
-		mayBeStale := fresh.file.IsFromCatalog && (!fresh.isConfirmed || fresh.file.mayLackHolders)
-		if !mayBeStale || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+		if !fresh.file.IsFromCatalog || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			break
 		}
 		failed = fresh.file
