@@ -13,7 +13,9 @@ import (
 type Actor struct {
 	*Credential
 	// IdempotencyKey is the value that all attempts of the request share, or empty if the client sent none.
-	IdempotencyKey     string
+	IdempotencyKey string
+	// ArrivedAt is when the gateway had the request's header.
+	ArrivedAt          time.Time
 	address, requestID string
 }
 
@@ -23,7 +25,7 @@ type actorKey struct{}
 func NewActorContext(request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
 	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
-	return context.WithValue(request.Context(), actorKey{}, &Actor{credential, key, request.RemoteAddr, requestID})
+	return context.WithValue(request.Context(), actorKey{}, &Actor{credential, key, time.Now(), request.RemoteAddr, requestID})
 }
 
 // GetActor returns nil for a read, and for the gateway's own work.

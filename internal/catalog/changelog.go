@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -75,14 +77,14 @@ func (l *changeLog) readRecentChange(key []byte) *wire.RecentChange {
 	return record
 }
 
-// recordChange notes that the change with result has changed key. replaced is the version that it ended, or nil.
-func (l *changeLog) recordChange(key []byte, result *wire.NameResult, replaced *wire.ObjectRecord) {
+// recordChange notes that the change with result has changed key. endedMs is the date of the version that it ended, or zero.
+func (l *changeLog) recordChange(key []byte, result *wire.NameResult, endedMs int64) {
 	if l == nil {
 		return
 	}
 	record, hash := l.readRecentChange(key), sha256.Sum256(key)
 	record.Sequence = max(record.Sequence, result.FirstSequence)
-	record.ModifiedMs = max(record.ModifiedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs())
+	record.ModifiedMs = max(record.ModifiedMs, endedMs)
 	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
 
@@ -106,12 +108,34 @@ func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {
 		slices.ContainsFunc(keys, func(key []byte) bool { return l.readRecentChange(key).Sequence > *change.FenceSequence })
 }
 
-// stampVersion keeps next from being dated before any earlier version of key, and marks a second that it shares with one.
+// stampVersion dates next after every earlier version of key, and marks a second that it shares with one.
 func (l *changeLog) stampVersion(key []byte, next *wire.ObjectRecord) {
 	earlierMs := l.readRecentChange(key).ModifiedMs
-	next.ModifiedMs, next.EarlierModifiedMs = max(next.ModifiedMs, earlierMs), 0
+	next.ModifiedMs, next.EarlierModifiedMs = max(next.ModifiedMs, earlierMs+1), 0
 	if earlierMs/1000 == next.ModifiedMs/1000 {
 		next.EarlierModifiedMs = earlierMs
+	}
+}
+
+// passDateToUploads gives the multipart uploads of a change's key the date of its latest ended version. Their objects
+// are dated by their start, which may be longer ago than the log reaches.
+func (l *changeLog) passDateToUploads(change *wire.ChangeName) {
+	if l == nil {
+		return
+	}
+	modifiedMs := l.readRecentChange(makeObjectKey(change)).ModifiedMs
+	request := &wire.ScanNamesRequest{Prefix: makeUploadKey(change), Limit: maxScanEntries}
+	for isTruncated := modifiedMs > 0; isTruncated && l.t.err == nil; {
+		page, err := ScanNames(l.t.batch, request)
+		l.t.fail(err)
+		for index, key := range page.Keys {
+			upload := &wire.MultipartRecord{}
+			l.t.fail(proto.Unmarshal(page.Values[index], upload))
+			upload.DeletedModifiedMs = max(upload.DeletedModifiedMs, modifiedMs)
+			l.t.write(key, upload)
+			request.Start = append(key, 0)
+		}
+		isTruncated = page.IsTruncated
 	}
 }
 

@@ -158,6 +158,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	upload, uploadKey := &wire.MultipartRecord{}, makeUploadKey(change)
 	if change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD {
 		t.write(uploadKey, change.Upload)
+		log.passDateToUploads(change)
 		return wire.NameResult_STATUS_OK
 	}
 	isObjectChange := change.IsObjectChange()
@@ -169,20 +170,23 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 		if change.FenceSequence == nil {
 			change.Condition = nil // Earlier releases ignore it.
 		}
-		status := t.changeVersion(wire.MakePartKey(change.UploadId, change.PartNumber), change, log, result)
+		status := t.changeVersion(wire.MakePartKey(change.UploadId, change.PartNumber), change, 0, log, result)
 		if status == wire.NameResult_STATUS_OK {
 			upload.ModifiedMs = change.Object.ModifiedMs
-			if change.Condition.GetIsEqual() {
+			if change.FenceSequence != nil {
 				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
 			}
 			t.write(uploadKey, upload)
-			log.recordChange(uploadKey, result, nil)
+			log.recordChange(uploadKey, result, 0)
 		}
 		return status
 	}
 	if isObjectChange {
-		if status := t.changeVersion(makeObjectKey(change), change, log, result); status != wire.NameResult_STATUS_OK {
+		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
 			return status
+		}
+		if len(result.References) > 0 {
+			log.passDateToUploads(change)
 		}
 	}
 	if hasUpload {
@@ -192,8 +196,9 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	return wire.NameResult_STATUS_OK
 }
 
-// changeVersion replaces or deletes the object or part at key, if the change's condition holds.
-func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+// changeVersion replaces or deletes the object or part at key, if the change's condition holds. deletedMs is the date
+// of a deleted version that the log may lack, or zero.
+func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, deletedMs int64, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
 	current, next := t.readObject(key), change.Object
 	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
 		return status
@@ -205,7 +210,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, lo
 		}
 		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
 	}
-	log.recordChange(key, result, replaced)
+	log.recordChange(key, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() {
 			log.stampVersion(key, next)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -17,6 +18,8 @@ const (
 	// maxQueuedCancellations bounds each shard's queue. The sweep removes the references that do not fit.
 	maxQueuedCancellations    = 4096
 	cancellationRetryInterval = 500 * time.Millisecond
+	// maxDateAge is less than the hour for which a shard knows the date of a deleted version.
+	maxDateAge = 30 * time.Minute
 )
 
 // hasCatalogVersion3 requires that listShards has succeeded.
@@ -114,17 +117,27 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	return nil, fmt.Errorf("%w: shard %d answered %v; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, shard.index, result.Status)
 }
 
+// chooseDate returns the date of a new version, which its shard may raise. That is the start of its request, because
+// programs that compare dates take a local file for stored unless it was modified later.
+func (s *Store) chooseDate(ctx context.Context) time.Time {
+	actor := auth.GetActor(ctx)
+	if actor == nil || !s.hasCatalogVersion3() {
+		return time.Now()
+	}
+	return time.Now().Add(-min(time.Since(actor.ArrivedAt), maxDateAge))
+}
+
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
 func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
 	object := change.Object
-	isNewVersion := object != nil && object.ModifiedMs == 0
+	if object != nil && object.ModifiedMs == 0 {
+		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
+	}
 	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
 		object.GetSha256(), object.GetOffset(), object.GetSize(), change.Condition.GetEntityTag(), len(change.SourceReference))
 	for attempt := range uint32(maxAttempts) {
 		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-			if change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline; isNewVersion {
-				object.ModifiedMs = time.Now().UnixMilli()
-			}
+			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
 			return s.submitChange(ctx, shard, change)
 		})
 		switch result.GetStatus() {

@@ -104,16 +104,16 @@ type multipartUpload struct {
 	partTag *string
 }
 
-func (c testCluster) createUpload(api *s3.Client, bucket, key string) *multipartUpload {
+func (c testCluster) createUpload(api *s3.Client, key string) *multipartUpload {
 	c.T.Helper()
-	created, err := api.CreateMultipartUpload(c.T.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
+	created, err := api.CreateMultipartUpload(c.T.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: &key})
 	c.Require(err)
 	return &multipartUpload{testCluster: c, api: api, key: &key, id: created.UploadId}
 }
 
-func (u *multipartUpload) sendPart(bucket string, content []byte) error {
+func (u *multipartUpload) sendPart(content []byte) error {
 	part, err := u.api.UploadPart(u.T.Context(), &s3.UploadPartInput{
-		Bucket: &bucket, Key: u.key, UploadId: u.id, PartNumber: new(int32(1)), Body: bytes.NewReader(content),
+		Bucket: new(bucket), Key: u.key, UploadId: u.id, PartNumber: new(int32(1)), Body: bytes.NewReader(content),
 	})
 	if err == nil {
 		u.partTag = part.ETag
@@ -124,8 +124,8 @@ func (u *multipartUpload) sendPart(bucket string, content []byte) error {
 // prepareUpload returns an upload in the bucket that is ready for its completion.
 func (c testCluster) prepareUpload(api *s3.Client, key string, content []byte) *multipartUpload {
 	c.T.Helper()
-	upload := c.createUpload(api, bucket, key)
-	c.Require(upload.sendPart(bucket, content))
+	upload := c.createUpload(api, key)
+	c.Require(upload.sendPart(content))
 	return upload
 }
 

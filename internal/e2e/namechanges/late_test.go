@@ -197,14 +197,14 @@ func TestChangeOfDepartedClientDoesNotUndoLaterWrite(t *testing.T) {
 		c.runSubtest(key, func(c testCluster) {
 			content, part := makeContent(), makeContent()
 			c.putObject(key, content)
-			upload := c.createUpload(c.NewS3Client(0), bucket, key)
+			upload := c.createUpload(c.NewS3Client(0), key)
 			ctx, leave := context.WithCancel(c.T.Context())
 			defer leave()
 			store := c.openStore(&interceptingCluster{Cluster: c.Client(), matches: isNameChange,
 				intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
 					leave()
 					c.putObject(key, content)
-					c.Require(upload.sendPart(bucket, part))
+					c.Require(upload.sendPart(part))
 					return deliver()
 				},
 			})

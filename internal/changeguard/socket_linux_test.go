@@ -1,0 +1,27 @@
+package changeguard
+
+import (
+	"net"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+// Nothing reads the socket here, as in a gateway that has just resumed.
+func TestCheckClientSeesCloseBehindUnreadBytes(t *testing.T) {
+	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer listener.Close()
+	client, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer client.Close()
+	socket, err := listener.Accept()
+	testutil.RequireNoError(t, err)
+	defer socket.Close()
+	ctx := WithSocket(t.Context(), socket)
+	_, err = client.Write([]byte("request"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, CheckClient(ctx))
+	testutil.RequireNoError(t, client.Close())
+	testutil.WaitUntil(t, "CheckClient fails", func() bool { return CheckClient(ctx) != nil })
+}
