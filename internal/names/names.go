@@ -19,8 +19,6 @@ package names
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -129,14 +127,12 @@ type Store struct {
 	// publicSnapshot is nil until the first anonymous request.
 	publicSnapshot atomic.Pointer[publicSnapshot]
 	publicScans    singleflight.Group
-	// maxReferenceAge is the age beyond which a reference is not given to a name.
-	maxReferenceAge time.Duration
 }
 
 // New returns a Store, which releases references and expires multipart uploads in the background until Close.
 func New(config Config) *Store {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{config: config, maxReferenceAge: referenceTimeout / 2}
+	s := &Store{config: config}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
@@ -221,8 +217,7 @@ func (s *Store) findShard(ctx context.Context, name Name) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	hash := sha256.Sum256([]byte(name.Bucket + "/" + name.Key))
-	return shards[binary.BigEndian.Uint32(hash[:])%uint32(len(shards))], nil
+	return shards[wire.GetNameShard(name.Bucket, name.Key, uint32(len(shards)))], nil
 }
 
 func callShard[Request, Response any](ctx context.Context, s *shard, method link.Method[Request, Response], request *Request) (*Response, error) {

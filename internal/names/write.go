@@ -97,8 +97,7 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 
 // addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
 func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload) error {
-	startedAt := time.Now()
-	object.Reference = wire.NewReference(nameShard.index, startedAt)
+	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil {
 		entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
 		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
@@ -113,12 +112,20 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 	if errors.Is(err, gateway.ErrRefused) {
 		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
 	}
-	if err != nil || time.Since(startedAt) <= s.maxReferenceAge {
+	if err != nil {
 		return err
 	}
-	// The sweep may abort a reference this old, so the name gets a new one.
+	return s.replaceOldReference(ctx, nameShard, object)
+}
+
+// replaceOldReference gives object a new reference and releases its present one, if the sweep may soon abort that.
+func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, object *Object) error {
+	if time.Since(time.UnixMilli(wire.GetReferenceTime(object.Reference))) <= referenceTimeout/2 {
+		return nil
+	}
 	defer s.cancelChange(nameShard, object.FileId, object.Reference)
-	if err = s.addReference(ctx, nameShard, object, nil); errors.Is(err, gateway.ErrNotFound) {
+	err := s.addReference(ctx, nameShard, object, nil)
+	if errors.Is(err, gateway.ErrNotFound) {
 		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
 	}
 	return err
