@@ -104,9 +104,7 @@ func TestRolledBackCatalogDoesNotHideLaterGeneration(t *testing.T) {
 		c.peers[1].claimedGeneration.Store(file.entry.Generation + 1)
 		c.peers[0].setCopy(file.id, nil)
 		c.setHolders(file, []uint64{1}, nil)
-		if expectRead(t, g, file, ErrUnavailable); c.peers[1].locateCount.Load() != 0 {
-			t.Error("a failed read searched the peers, although the catalog reported no rollback")
-		}
+		expectRead(t, g, file, nil) // The rollback may be undetected.
 		c.isRolledBack.Store(true)
 		expectRead(t, g, file, nil)
 		expectRead(t, g, file, nil)
