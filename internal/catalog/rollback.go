@@ -35,7 +35,9 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 		t.meta.History.TermId = command.BeginTermId
 		t.advanceNumberBases(now)
 	case *wire.HistoryCommand_BeginRollback:
-		t.applyDetectedRollback(command.BeginRollback.LostPosition, now)
+		if t.applyDetectedRollback(command.BeginRollback.LostPosition, now) && command.BeginRollback.ClosesPublicBuckets && t.meta.Shard == 0 {
+			return Result{ClosedBuckets: t.closePublicBuckets()}
+		}
 	case *wire.HistoryCommand_RecordProgress:
 		return t.recordRecoveryProgress(command.RecordProgress)
 	case *wire.HistoryCommand_PinFiles:
@@ -57,6 +59,9 @@ func (t *shardTransaction) countChange() {
 // IsPositionLost reports whether a gateway has seen a state that neither precedes meta nor belongs to a recorded
 // rollback. meta must be current, and reader at least as new.
 func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *wire.HistoryPosition) (bool, error) {
+	if hasHigherBase(position, meta) {
+		return true, nil
+	}
 	// Another epoch means a restore, which records its own rollback.
 	if position.TermId == 0 || position.Epoch != meta.Epoch || position.TermId == meta.History.GetTermId() {
 		return false, nil
@@ -67,12 +72,13 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 }
 
 // applyDetectedRollback treats the volumes of earlier terms as a restore does. lostPosition may be nil.
-func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosition, now time.Time) {
+func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosition, now time.Time) (isRecorded bool) {
 	if lostPosition != nil {
 		isLost, err := IsPositionLost(t.batch, t.meta, lostPosition)
 		if t.fail(err); !isLost {
-			return
+			return false
 		}
+		t.adoptNumberBases(lostPosition)
 		// Other gateways will report the same term.
 		t.write(makeKey(prefixTermEnd, lostPosition.TermId), wrapperspb.UInt64(math.MaxUint64))
 		t.forgetHashDeletes()
@@ -85,6 +91,7 @@ func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosit
 			t.restoreVolume(t.editVolume(volumeID))
 		}
 	}
+	return true
 }
 
 func (t *shardTransaction) beginRollback(now time.Time) {

@@ -39,6 +39,19 @@ func (t *shardTransaction) advanceNumberBases(now time.Time) {
 	}
 }
 
+// hasHigherBase reports whether a lost history issued generations that meta does not skip, because a clock was wrong.
+// Terms of one history share a base while it is ahead of their clocks, but a restore must exceed it.
+func hasHigherBase(position *wire.HistoryPosition, meta *catalogpb.ShardMeta) bool {
+	base := position.GenerationBase
+	return base > meta.GenerationBase || base != 0 && base == meta.GenerationBase && position.Epoch != meta.Epoch
+}
+
+// adoptNumberBases continues from the bases of a lost history, whatever the clock says.
+func (t *shardTransaction) adoptNumberBases(position *wire.HistoryPosition) {
+	t.meta.GenerationBase = max(t.meta.GenerationBase, position.GenerationBase)
+	t.meta.PlacementBase = max(t.meta.PlacementBase, position.PlacementBase)
+}
+
 // isOfCurrentTerm reports whether the shard's current term created a volume, which then has no lost history.
 func isOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
 	termID := meta.History.GetTermId()

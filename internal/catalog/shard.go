@@ -48,6 +48,8 @@ type Result struct {
 	Name *wire.NameResult
 	// Marks are those of the whole command, or of a whole CommandBatch.
 	Marks []PendingMark
+	// ClosedBuckets were public before a rollback was recorded.
+	ClosedBuckets []string
 	// Batch has the results of a CommandBatch.
 	Batch []Result
 }

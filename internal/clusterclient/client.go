@@ -30,6 +30,9 @@ type Options struct {
 	// OnConfirmedDirectory, when set, is like OnDirectory, but receives a directory only after a coordinator quorum, or a
 	// server that kept running, has confirmed that it does not come from an old disk.
 	OnConfirmedDirectory func(*wire.Directory)
+	// Positions, when set, makes the client a witness of the shards' history, which reports as GatewayAddress.
+	Positions      *PositionStore
+	GatewayAddress string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

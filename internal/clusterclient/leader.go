@@ -96,7 +96,7 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 	if voters, _ := g.listAddresses(); len(voters) == 0 {
 		return link.Response{}, link.Errorf(link.CodeInvalid, "group %d has no known members", g.id)
 	}
-	attempt := func(m *member) result { return g.callWithHedge(ctx, m, request) }
+	attempt := func(m *member) result { return g.callAsWitness(ctx, m, request) }
 	unreachableRounds := 0
 	for round := 0; ; round++ {
 		last, isReachable := g.runRound(ctx, round, attempt)

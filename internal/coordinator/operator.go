@@ -103,6 +103,7 @@ func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRes
 		if err := c.host.Restore(groupID, options); err != nil {
 			return nil, err
 		}
+		c.confirmNewReplica(groupID)
 	}
 	return &wire.Empty{}, nil
 }

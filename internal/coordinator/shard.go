@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
+	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/consensus"
@@ -14,6 +15,8 @@ import (
 
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
+	mux.WrapHandler(wire.Lookup.ID, c.checkEpoch)
+	wire.ShareConfirmation.Handle(mux, c.shareConfirmation)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
@@ -66,6 +69,7 @@ func handleOnLeader[Request, Response any, Pointer interface {
 		}
 		return handler(leader, ctx, request)
 	})
+	mux.WrapHandler(method.ID, c.exchangePositions)
 }
 
 func (c *coordinator) makeRedirect(shard uint32) error {
@@ -85,19 +89,22 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
-		CountGateways: c.countGateways,
+		ListGateways: c.listGateways,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
 	redirecting := make(chan struct{})
 	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); close(redirecting) })
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	worker.Go(func() { c.exchangeConfirmations(ctx, group, leader) })
 	leader.Run(ctx)
 	<-redirecting
 }
 
-func (c *coordinator) countGateways() int {
+func (c *coordinator) listGateways() []string {
 	_, root := c.getRoot()
-	return len(root.Directory.GetGatewayAddresses())
+	return root.Directory.GetGatewayAddresses()
 }
 
 // getLeader returns nil unless this coordinator leads the shard.

@@ -9,7 +9,7 @@ import (
 )
 
 // errMayLackNames replaces the error of an absent name while its shard may have lost the name.
-var errMayLackNames = fmt.Errorf("%w: the catalog went back in time, and cannot confirm that a name is absent before holdfast recover",
+var errMayLackNames = fmt.Errorf("%w: the catalog may have gone back in time, and cannot confirm that a name is absent; holdfast fsck shows what it awaits",
 	gateway.ErrUnavailable)
 
 // confirmAbsence returns absence unless the shard that reported it may lack names.

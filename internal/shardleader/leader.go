@@ -56,8 +56,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// HasCatalogVersion reports whether every replica implements a catalog version. nil means the current version.
 	HasCatalogVersion func(version uint32) bool
-	// CountGateways returns the number of registered gateways. nil means none.
-	CountGateways func() int
+	// ListGateways returns the addresses of the registered gateways. With nil, the history needs no confirmation.
+	ListGateways func() []string
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -79,6 +79,7 @@ type Leader struct {
 	growSemaphore chan struct{}
 	maintenance   *maintenance
 	history       *historyMonitor
+	witnesses     *witnessTable
 	status        atomic.Pointer[wire.ShardStatus]
 	// recoveryCount counts the commands of holdfast recover that may have changed which generations are live.
 	recoveryCount atomic.Uint64
@@ -109,6 +110,7 @@ func New(config Config) *Leader {
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
+	l.witnesses, l.Group, l.Network = newWitnessTable(config.ListGateways), guardedGroup{config.Group, l}, guardedNetwork{config.Network, l}
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})

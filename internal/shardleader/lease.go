@@ -144,7 +144,7 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 
 // WatchDeletes passes deletes to a gateway and renews its lease.
 func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-	if err := l.history.checkPosition(request.GatewayId, request.HistoryPosition); err != nil {
+	if err := l.history.checkWatchPosition(ctx, request); err != nil {
 		return nil, err
 	}
 	meta := l.Shard.GetMeta()

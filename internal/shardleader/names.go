@@ -102,9 +102,8 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 	if err == nil {
 		response.Cursor, response.LeaderTime = cursor, l.readClock()
 		if slices.ContainsFunc(response.Values, func(value []byte) bool { return len(value) == 0 }) {
-			l.history.waitForGatewayReports()
+			response.MayLackNames = l.mayLackNames()
 		}
-		response.MayLackNames = l.Shard.GetMeta().History.GetMayLackNames()
 	}
 	return response, err
 }

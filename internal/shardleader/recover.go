@@ -50,7 +50,9 @@ func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (s
 	if err := l.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	l.history.waitForGatewayReports()
+	if err := l.witnesses.requireConfirmation(); err != nil {
+		return nil, err
+	}
 	status = &wire.RecoveryStatus{History: l.Shard.GetMeta().History, UnrecordedCopyCounts: l.history.countUnrecordedCopies()}
 	if status.History.GetMayLackFiles() {
 		status.AwaitedPeerCount, err = l.countAwaitedPeers(nil)

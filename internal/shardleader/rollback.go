@@ -16,20 +16,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// gatewayReportTimeout bounds how long a new leader withholds "absent" for a gateway that has not reported its position.
-const gatewayReportTimeout = time.Second
-
 // historyMonitor detects that the shard's state went back in time, and ends the recovery from that.
 type historyMonitor struct {
 	*Leader
 	termID uint64
-	// gatewaysReported is closed once every registered gateway has reported its position in this term.
-	gatewaysReported chan struct{}
-	reportDeadline   time.Time
+	// rollbackMutex makes a report wait until the rollback that an earlier one showed has taken effect.
+	rollbackMutex sync.Mutex
 
 	evidenceMutex sync.Mutex
-	// reportedGatewayIDs is nil once gatewaysReported is closed.
-	reportedGatewayIDs map[uint64]bool
 	// unrecorded has, by peer and volume, a sample of the listed generations of which the catalog had no record.
 	unrecorded map[uint64]map[uint64]seqset.Set
 	// cleanPeerIDs listed no such generation, and are not yet recorded as inventoried.
@@ -41,18 +35,21 @@ type historyMonitor struct {
 func newHistoryMonitor(leader *Leader) *historyMonitor {
 	return &historyMonitor{
 		Leader: leader, termID: max(leader.random.Uint64(), 1),
-		gatewaysReported: make(chan struct{}), reportDeadline: time.Now().Add(gatewayReportTimeout), reportedGatewayIDs: map[uint64]bool{},
 		unrecorded: map[uint64]map[uint64]seqset.Set{}, cleanPeerIDs: map[uint64]bool{}, retryTimes: map[uint64]time.Time{},
 	}
 }
 
 func (l *Leader) proposeHistory(ctx context.Context, command *wire.HistoryCommand) error {
+	_, err := l.commitHistoryCommand(ctx, command)
+	return err
+}
+
+func (l *Leader) commitHistoryCommand(ctx context.Context, command *wire.HistoryCommand) (catalog.Result, error) {
 	if err := l.requireHistoryCommands(); err != nil {
-		return err
+		return catalog.Result{}, err
 	}
 	command.TimeMs = time.Now().UnixMilli()
-	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_History{History: command}})
-	return err
+	return catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_History{History: command}})
 }
 
 func (l *Leader) requireHistoryCommands() error {
@@ -90,80 +87,109 @@ func (h *historyMonitor) run(ctx context.Context) {
 
 // recordRollback commits a rollback that a gateway's lostPosition shows or, if that is nil, the peers' packs.
 func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.HistoryPosition) error {
-	command := &wire.HistoryCommand_BeginRollback{BeginRollback: &wire.BeginRollback{LostPosition: lostPosition}}
-	if err := h.proposeHistory(ctx, &wire.HistoryCommand{Command: command}); err != nil {
+	// Peers that return late show the same rollback again, after which the operator may have opened the buckets.
+	isNew := lostPosition != nil || h.Shard.GetMeta().History.GetRollbackTimeMs() == 0
+	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: isNew && h.HasCatalogVersion(wire.CatalogVersion3)}
+	result, err := h.commitHistoryCommand(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_BeginRollback{BeginRollback: command}})
+	if err != nil {
 		return err
 	}
 	h.Logger.Error("the catalog went back in time; run holdfast recover", "reported_by_gateway", lostPosition != nil)
-	// The command cancelled orders that peers may have obeyed.
+	if len(result.ClosedBuckets) > 0 {
+		h.Logger.Error("public buckets were closed; open those that should be public with holdfast bucket set", "buckets", result.ClosedBuckets)
+	}
+	// The command cancelled orders that peers may have obeyed, or that tasks are about to send.
 	return h.maintenance.inspectState(ctx, func() {
+		h.maintenance.applyChanges()
+		h.maintenance.cancelOrders()
 		for _, peer := range h.maintenance.peers {
 			h.maintenance.queueInventory(peer)
 		}
 	})
 }
 
-// checkPosition records a rollback if a gateway has seen a state that the shard has lost.
-func (h *historyMonitor) checkPosition(gatewayID uint64, encoded []byte) error {
-	term, position := h.waitForTerm(), &wire.HistoryPosition{}
-	if err := proto.Unmarshal(encoded, position); err != nil {
-		return link.Errorf(link.CodeInvalid, "history_position: %v", err)
+func (m *maintenance) cancelOrders() {
+	for state := range m.working {
+		for _, slot := range state.work.orders {
+			if slot.isRunning() {
+				slot.cancel()
+			}
+		}
 	}
+}
+
+// checkPosition records a rollback if a gateway has seen a state that the shard has lost. position may be nil. isChecked
+// is false if the rollback cannot be recorded before every coordinator is upgraded.
+func (h *historyMonitor) checkPosition(position *wire.HistoryPosition) (isChecked bool, err error) {
+	term := h.waitForTerm()
+	if position.GetTermId() == 0 || position.TermId == h.termID {
+		return true, nil
+	}
+	if !h.HasCatalogVersion(wire.CatalogVersion3) {
+		position = &wire.HistoryPosition{Epoch: position.Epoch, TermId: position.TermId, ChangeCount: position.ChangeCount}
+	}
+	h.rollbackMutex.Lock()
+	defer h.rollbackMutex.Unlock()
 	var isLost bool
 	meta := h.Shard.GetMeta()
-	err := h.Group.View(func(reader pebble.Reader) (err error) {
+	err = h.Group.View(func(reader pebble.Reader) (err error) {
 		isLost, err = catalog.IsPositionLost(reader, meta, position)
 		return err
 	})
-	// The state machine repeats the comparison, so a deposed leader records nothing.
-	if isLost && h.hasBegunTerm() {
-		if err = h.recordRollback(term, position); term.Err() != nil {
-			err = newTermEndedError()
-		}
+	if err != nil || !isLost {
+		return err == nil, err
 	}
-	if err == nil {
-		h.countGatewayReport(gatewayID)
+	if !h.hasBegunTerm() {
+		return false, nil
+	}
+	// The state machine repeats the comparison, so a deposed leader records nothing.
+	if err = h.recordRollback(term, position); term.Err() != nil {
+		err = newTermEndedError()
+	}
+	return err == nil, err
+}
+
+// checkWatchPosition checks the position that a gateway of any release keeps in memory.
+func (h *historyMonitor) checkWatchPosition(ctx context.Context, request *wire.WatchDeletesRequest) error {
+	position := &wire.HistoryPosition{}
+	if err := proto.Unmarshal(request.HistoryPosition, position); err != nil {
+		return link.Errorf(link.CodeInvalid, "history_position: %v", err)
+	}
+	isChecked, err := h.checkPosition(position)
+	if isChecked && ctx.Value(witnessKey{}) == nil {
+		h.witnesses.countReport("", request.GatewayId, true)
 	}
 	return err
 }
 
-func (h *historyMonitor) countGatewayReport(gatewayID uint64) {
-	h.evidenceMutex.Lock()
-	defer h.evidenceMutex.Unlock()
-	if h.reportedGatewayIDs == nil {
-		return
-	}
-	h.reportedGatewayIDs[gatewayID] = true
-	if h.CountGateways == nil || len(h.reportedGatewayIDs) >= h.CountGateways() {
-		h.reportedGatewayIDs = nil
-		close(h.gatewaysReported)
-	}
-}
-
-// encodePosition returns the shard's position, or nil before its first term of catalog version 2.
-func (h *historyMonitor) encodePosition() []byte {
-	meta := h.Shard.GetMeta()
-	if !h.hasBegunTerm() {
+// GetPosition returns the shard's position, or nil before this term is on record.
+func (l *Leader) GetPosition() *wire.HistoryPosition {
+	meta := l.Shard.GetMeta()
+	if meta.History.GetTermId() != l.history.termID {
 		return nil
 	}
-	// A message of integers always has an encoding.
-	encoded, _ := proto.Marshal(&wire.HistoryPosition{Epoch: meta.Epoch, TermId: meta.History.GetTermId(), ChangeCount: meta.History.GetChangeCount()})
-	return encoded
+	return &wire.HistoryPosition{
+		Epoch: meta.Epoch, TermId: meta.History.TermId, ChangeCount: meta.History.ChangeCount,
+		GenerationBase: meta.GenerationBase, PlacementBase: meta.PlacementBase,
+	}
 }
 
-// waitForGatewayReports returns once the gateways have had the opportunity to report a rollback.
-func (h *historyMonitor) waitForGatewayReports() {
-	if remaining := time.Until(h.reportDeadline); remaining > 0 && h.CountGateways != nil {
-		select {
-		case <-h.gatewaysReported:
-		case <-time.After(remaining):
-		}
+// encodePosition returns GetPosition without the bases, which a leader of an earlier release would copy into a command.
+func (h *historyMonitor) encodePosition() []byte {
+	position := h.GetPosition()
+	if position == nil {
+		return nil
 	}
+	position.GenerationBase, position.PlacementBase = 0, 0
+	encoded, _ := proto.Marshal(position) // A message of integers always has an encoding.
+	return encoded
 }
 
 // ConfirmFileAbsence fails with CodeUnavailable if the shard may have lost the record of a file that it lacks.
 func (l *Leader) ConfirmFileAbsence(fileID []byte) error {
-	l.history.waitForGatewayReports()
+	if err := l.witnesses.requireConfirmation(); err != nil {
+		return err
+	}
 	mayLackFiles := l.Shard.GetMeta().History.GetMayLackFiles()
 	return l.Group.View(func(reader pebble.Reader) error {
 		if !mayLackFiles {

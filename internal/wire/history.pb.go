@@ -156,8 +156,10 @@ type WitnessReport struct {
 	// In a request, the gateway's address and the epoch of its directory. A leader of another epoch refuses the request.
 	GatewayAddress string `protobuf:"bytes,2,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
 	Epoch          uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a request, the shard that it addresses.
+	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -207,6 +209,13 @@ func (x *WitnessReport) GetGatewayAddress() string {
 func (x *WitnessReport) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
 	}
 	return 0
 }
@@ -773,11 +782,12 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\x12%\n" +
 	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"F\n" +
 	"\rWitnessFields\x125\n" +
-	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\x8a\x01\n" +
+	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\xa0\x01\n" +
 	"\rWitnessReport\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12'\n" +
 	"\x0fgateway_address\x18\x02 \x01(\tR\x0egatewayAddress\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\\\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"\\\n" +
 	"\x18ShareConfirmationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\"O\n" +

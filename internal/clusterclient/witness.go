@@ -1,0 +1,44 @@
+package clusterclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// readMethodIDs acknowledge no change, so their responses do not wait for the disk.
+var readMethodIDs = []uint16{wire.Lookup.ID, wire.GetNames.ID, wire.ScanNames.ID, wire.WatchDeletes.ID, wire.WatchNames.ID}
+
+// callAsWitness is callWithHedge that, from a gateway to a shard, also reports the gateway's epoch and its position of
+// the shard, and records the position in the response.
+func (g *group) callAsWitness(ctx context.Context, primary *member, request link.Request) result {
+	store := g.client.options.Positions
+	if store == nil || g.id == wire.RootGroup {
+		return g.callWithHedge(ctx, primary, request)
+	}
+	shard := wire.GetGroupShard(g.id)
+	sent := &wire.WitnessReport{
+		Shard: shard, Position: store.getPosition(shard), GatewayAddress: g.client.options.GatewayAddress, Epoch: g.client.GetDirectory().GetEpoch(),
+	}
+	var err error
+	if request.Header, err = wire.AppendWitnessReport(request.Header, sent); err != nil {
+		return result{err: link.Errorf(link.CodeInvalid, "encode the report of gateway %q: %w", sent.GatewayAddress, err)}
+	}
+	r := g.callWithHedge(ctx, primary, request)
+	if r.err != nil {
+		return r
+	}
+	received, err := wire.DecodeWitnessReport(r.response.Header)
+	if err != nil {
+		return result{err: err}
+	}
+	if position := received.GetPosition(); position != nil {
+		store.recordPosition(shard, sent.Position, position)
+		if !slices.Contains(readMethodIDs, request.Method) {
+			store.waitForWrite()
+		}
+	}
+	return r
+}

@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// A leader asks its voters every confirmationPollInterval until its history is confirmed, and then tells them so every
+	// confirmationShareInterval, because one may have restarted.
+	confirmationPollInterval  = 250 * time.Millisecond
+	confirmationShareInterval = time.Second
+	confirmationCallTimeout   = time.Second
+)
+
+// checkEpoch wraps the handler of a shard's method that any replica serves.
+func (c *coordinator) checkEpoch(handler link.Caller) link.CallerFunc {
+	return func(ctx context.Context, request link.Request) (link.Response, error) {
+		if _, err := c.readWitnessReport(request); err != nil {
+			return link.Response{}, err
+		}
+		return handler.Call(ctx, request)
+	}
+}
+
+// readWitnessReport returns nil for a request without a report. It refuses a gateway of another epoch, because this
+// replica may be on a disk from before a restore.
+func (c *coordinator) readWitnessReport(request link.Request) (*wire.WitnessReport, error) {
+	report, err := wire.DecodeWitnessReport(request.Header)
+	if report.GetEpoch() == 0 {
+		return nil, err
+	}
+	if group := c.getShardGroup(report.Shard); group != nil {
+		if epoch := getEpoch(group); epoch != 0 && epoch != report.Epoch {
+			return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has shard %d in epoch %d; expected epoch %d",
+				c.config.AdvertiseAddress, report.Shard, epoch, report.Epoch)
+		}
+	}
+	return report, nil
+}
+
+// exchangePositions wraps the handler of a leader's method. The leader checks the gateway's position before the request
+// has any effect, and the response has a position that includes the effect.
+func (c *coordinator) exchangePositions(handler link.Caller) link.CallerFunc {
+	return func(ctx context.Context, request link.Request) (link.Response, error) {
+		report, err := c.readWitnessReport(request)
+		if err != nil {
+			return link.Response{}, err
+		}
+		if report == nil {
+			return handler.Call(ctx, request)
+		}
+		leader := c.getLeader(report.Shard)
+		if leader == nil {
+			return link.Response{}, c.makeRedirect(report.Shard)
+		}
+		if ctx, err = leader.CheckWitness(ctx, report); err != nil {
+			return link.Response{}, err
+		}
+		response, err := handler.Call(ctx, request)
+		if err == nil {
+			response.Header, err = wire.AppendWitnessReport(response.Header, &wire.WitnessReport{Position: leader.GetPosition()})
+		}
+		return response, err
+	}
+}
+
+// confirmNewReplica follows init and restore, whose replicas come from no disk.
+func (c *coordinator) confirmNewReplica(groupID uint32) {
+	c.confirmedReplicas.Store(groupID, c.host.GetGroup(groupID))
+}
+
+// shareConfirmation reports whether this process has had the replica in a confirmed state. A running replica loses no
+// entry, so that holds until the process ends.
+func (c *coordinator) shareConfirmation(_ context.Context, request *wire.ShareConfirmationRequest) (*wire.ShareConfirmationResponse, error) {
+	group := c.getShardGroup(request.Shard)
+	if group == nil {
+		return &wire.ShareConfirmationResponse{}, nil
+	}
+	termID := group.StateMachine().(*catalog.Shard).GetMeta().GetHistory().GetTermId()
+	if termID != 0 && termID == request.ConfirmedTermId && group.IsConfirmed() {
+		c.confirmedReplicas.Store(group.ID(), group)
+	}
+	confirmed, _ := c.confirmedReplicas.Load(group.ID())
+	return &wire.ShareConfirmationResponse{HasConfirmedHistory: confirmed == group}, nil
+}
+
+// exchangeConfirmations confirms the leader's history if a majority of the voters kept running since they had a confirmed
+// one. Every commit since then is on one of them, so an ordinary election needs no gateway. It returns when ctx ends.
+func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensus.Group, leader *shardleader.Leader) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for confirmed := leader.HistoryConfirmed(); ctx.Err() == nil; {
+		request := &wire.ShareConfirmationRequest{Shard: wire.GetGroupShard(group.ID())}
+		interval := confirmationPollInterval
+		if confirmed == nil {
+			request.ConfirmedTermId, interval = leader.GetPosition().GetTermId(), confirmationShareInterval
+		}
+		var confirmedCount atomic.Int64
+		voters := group.GetStatus().Voters
+		for _, address := range voters {
+			calls.Go(func() {
+				if c.askVoter(ctx, address, request) && int(confirmedCount.Add(1)) > len(voters)/2 {
+					leader.ConfirmHistory()
+				}
+			})
+		}
+		select {
+		case <-ctx.Done():
+		case <-confirmed:
+			confirmed = nil
+		case <-time.After(interval):
+		}
+	}
+}
+
+// askVoter returns false for a voter that does not answer, or whose release lacks the method.
+func (c *coordinator) askVoter(ctx context.Context, address string, request *wire.ShareConfirmationRequest) (hasConfirmedHistory bool) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
+	defer cancel()
+	var response *wire.ShareConfirmationResponse
+	if address == c.config.AdvertiseAddress {
+		response, _ = c.shareConfirmation(ctx, request)
+	} else {
+		response, _ = wire.ShareConfirmation.Call(ctx, c.pool.Get(address), request)
+	}
+	return response.GetHasConfirmedHistory()
+}

@@ -1,0 +1,129 @@
+package shardleader
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// witnessReportTimeout is the time from a term's start during which a request waits for the history's confirmation.
+	witnessReportTimeout = 2 * time.Second
+	// absentWitnessTimeout is how long the other gateways are awaited once half have reported a position.
+	absentWitnessTimeout = 30 * time.Second
+)
+
+// witnessTable decides when a term's history is confirmed: it has lost nothing, or the rollback is on record. Until
+// then, a majority of the replicas may have started from old disks.
+type witnessTable struct {
+	listGateways   func() []string
+	reportDeadline time.Time
+	confirmed      chan struct{}
+	confirm        func()
+
+	mutex sync.Mutex
+	// hasPosition has the addresses of the gateways that reported, and whether each knew a position of the shard.
+	hasPosition map[string]bool
+	// anonymousIDs are the reporting gateways of earlier releases, which send no address.
+	anonymousIDs map[uint64]bool
+	// quorumTime is when half of the gateways had reported a position, or zero.
+	quorumTime time.Time
+}
+
+func newWitnessTable(listGateways func() []string) *witnessTable {
+	t := &witnessTable{
+		listGateways: listGateways, reportDeadline: time.Now().Add(witnessReportTimeout), confirmed: make(chan struct{}),
+		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{},
+	}
+	t.confirm = sync.OnceFunc(func() { close(t.confirmed) })
+	if listGateways == nil {
+		t.confirm()
+	}
+	return t
+}
+
+func (t *witnessTable) isConfirmed() bool {
+	select {
+	case <-t.confirmed:
+		return true
+	default:
+		return false
+	}
+}
+
+// countReport follows the check of a gateway's position. address is empty for a gateway that only has gatewayID.
+// Every gateway repeats its report each second, so the timeout needs no timer.
+func (t *witnessTable) countReport(address string, gatewayID uint64, hasPosition bool) {
+	if t.isConfirmed() {
+		return
+	}
+	addresses := t.listGateways()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if address == "" {
+		t.anonymousIDs[gatewayID] = true
+	} else if _, hasReported := t.hasPosition[address]; !hasReported {
+		// Later reports only repeat what this term told the gateway.
+		t.hasPosition[address] = hasPosition
+	}
+	reportCount, positionCount := len(t.anonymousIDs), len(t.anonymousIDs)
+	for _, registered := range addresses {
+		if hasPosition, hasReported := t.hasPosition[registered]; hasReported {
+			if reportCount++; hasPosition {
+				positionCount++
+			}
+		}
+	}
+	if t.quorumTime.IsZero() && 2*positionCount >= len(addresses) {
+		t.quorumTime = time.Now()
+	}
+	if reportCount >= len(addresses) || !t.quorumTime.IsZero() && time.Since(t.quorumTime) >= absentWitnessTimeout {
+		t.confirm()
+	}
+}
+
+// requireConfirmation fails with CodeUnavailable unless the history is confirmed by reportDeadline, or by now.
+func (t *witnessTable) requireConfirmation() error {
+	if !t.isConfirmed() {
+		select {
+		case <-t.confirmed:
+		case <-time.After(time.Until(t.reportDeadline)):
+		}
+	}
+	if t.isConfirmed() {
+		return nil
+	}
+	addresses := t.listGateways()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return link.Errorf(link.CodeUnavailable,
+		"the coordinators restarted, and %d of %d gateways have confirmed that the catalog lost nothing; start the others, or remove them with holdfast gateways remove",
+		len(t.hasPosition)+len(t.anonymousIDs), len(addresses))
+}
+
+// witnessKey marks the context of a request whose report is counted.
+type witnessKey struct{}
+
+// CheckWitness records a rollback if a gateway has seen a state that the shard has lost, and counts its report. The
+// request that carried the report must run with the returned context.
+func (l *Leader) CheckWitness(ctx context.Context, report *wire.WitnessReport) (context.Context, error) {
+	isChecked, err := l.history.checkPosition(report.Position)
+	if isChecked {
+		l.witnesses.countReport(report.GatewayAddress, 0, report.Position != nil)
+	}
+	return context.WithValue(ctx, witnessKey{}, true), err
+}
+
+// ConfirmHistory states that a majority of the voters kept running since their history was confirmed.
+func (l *Leader) ConfirmHistory() { l.witnesses.confirm() }
+
+// HistoryConfirmed returns a channel that is closed once the term's history is confirmed.
+func (l *Leader) HistoryConfirmed() <-chan struct{} { return l.witnesses.confirmed }
+
+// mayLackNames reports whether a name that the shard lacks may have been acknowledged.
+func (l *Leader) mayLackNames() bool {
+	return l.witnesses.requireConfirmation() != nil || l.Shard.GetMeta().History.GetMayLackNames()
+}
