@@ -15,6 +15,9 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 		return reject(link.CodeAborted, "the directory has version %d; expected %d", t.directory.Version, expected)
 	}
 	next := proto.CloneOf(t.directory)
+	if next.HasCatalogVersion(wire.CatalogVersion3) {
+		next.RecordRevocations(request)
+	}
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
 	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)
 	next.RevokedInvitationIds = editList(next.RevokedInvitationIds, request.RevokeInvitationId, 0)
@@ -48,6 +51,12 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 	}
 	if slices.ContainsFunc(t.directory.Credentials, isReadWrite) && !slices.ContainsFunc(next.Credentials, isReadWrite) {
 		return reject(link.CodeConflict, "the change would remove the last read-write credential; create another one first")
+	}
+	if lost := request.MergeDirectory; lost != nil && next.HasCatalogVersion(wire.CatalogVersion3) {
+		// Unlike a new revocation, one that had taken effect may remove the last read-write credential.
+		if next = next.MergeRevocations(lost); lost.Epoch == next.Epoch {
+			next.Version = max(next.Version, lost.Version+1)
+		}
 	}
 	if request.Clock != nil {
 		if next.Clock == nil {

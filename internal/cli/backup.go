@@ -103,9 +103,13 @@ func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) error {
 		if err := f.createCluster(ctx, run, directory, backup); err != nil {
 			return err
 		}
-		run.command.PrintErrln("Credentials and revocations are those of the backup; repeat any later changes to them.")
+		run.command.PrintErrln("Credentials are those of the backup, without the ones that a gateway knows to be revoked. Check them with 'holdfast credentials list'.")
+		for _, bucket := range backup.ClosedBuckets {
+			run.command.PrintErrf("Bucket %s was public, and is closed. To open it again, run 'holdfast bucket set %[1]s --public-read'.\n", bucket)
+		}
 	}
-	return cliutil.PrintResult(run.command, map[string]any{"backup": backup.Summary, "restored": !f.isDryRun}, describeBackup(backup.Summary))
+	result := map[string]any{"backup": backup.Summary, "restored": !f.isDryRun, "closed_buckets": append([]string{}, backup.ClosedBuckets...)}
+	return cliutil.PrintResult(run.command, result, describeBackup(backup.Summary))
 }
 
 func (f *restoreFlags) restoreWithoutBackup(ctx context.Context, run *operatorRun) error {
@@ -125,7 +129,7 @@ func (f *restoreFlags) restoreWithoutBackup(ctx context.Context, run *operatorRu
 	if err := f.createCluster(ctx, run, directory, nil); err != nil {
 		return err
 	}
-	run.command.PrintErrln("Earlier credentials and revocations are lost. The new credential is:")
+	run.command.PrintErrln("Earlier credentials are lost, and so are the revocations that no gateway knows. The new credential is:")
 	return printCredential(run, credential)
 }
 

@@ -51,8 +51,8 @@ type Client struct {
 	confirmedDirectory atomic.Pointer[wire.Directory]
 	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
 	epochChanges chan struct{}
-	// revocationHints has an element when a replica reported a revocation under an old version.
-	revocationHints chan struct{}
+	// mismatchHints has an element when a replica reported a directory of this epoch that the client did not adopt as it is.
+	mismatchHints chan struct{}
 
 	// watchMutex guards watchers and serializes the adoption of directories.
 	watchMutex sync.Mutex
@@ -71,7 +71,7 @@ func New(options Options) *Client {
 	c := &Client{
 		options:      options,
 		hasDirectory: make(chan struct{}),
-		epochChanges: make(chan struct{}, 1), revocationHints: make(chan struct{}, 1),
+		epochChanges: make(chan struct{}, 1), mismatchHints: make(chan struct{}, 1),
 		watchers: make(map[string]*watcher),
 		members:  make(map[string]*member),
 	}

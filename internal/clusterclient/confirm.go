@@ -29,8 +29,8 @@ func (c *Client) keepConfirmed() {
 			select {
 			case <-c.ctx.Done():
 			case <-c.epochChanges:
-			case <-c.revocationHints:
-				c.applyQuorumRevocations()
+			case <-c.mismatchHints:
+				c.reconcileDirectory()
 			}
 		} else if !c.confirmByQuorum() && !c.confirmByServers() {
 			syncutil.Sleep(c.ctx, confirmRetryInterval)
@@ -39,9 +39,7 @@ func (c *Client) keepConfirmed() {
 }
 
 func (c *Client) confirmByQuorum() bool {
-	ctx, cancel := context.WithTimeout(c.ctx, quorumTimeout)
-	defer cancel()
-	directory, err := UpdateDirectory(ctx, c.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	directory, err := c.readReconciledDirectory(c.GetDirectory())
 	return err == nil && c.confirmDirectory(directory)
 }
 
@@ -80,7 +78,7 @@ func (c *Client) confirmDirectory(directory *wire.Directory) bool {
 		return false
 	}
 	if directory.Version > own.Version {
-		c.adoptDirectory(directory)
+		c.adoptDirectory(directory.MergeRevocations(own))
 		c.updateWatchers()
 	}
 	c.publishConfirmedDirectory(c.GetDirectory())

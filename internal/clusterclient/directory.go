@@ -84,11 +84,18 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	}
 	previous := w.directory
 	w.directory, w.err = directory, err
-	if directory != nil && directory.Version <= c.GetDirectory().GetVersion() && !proto.Equal(mergeRevokedIDs(c.GetDirectory(), directory), c.GetDirectory()) {
-		syncutil.Notify(c.revocationHints)
-	}
-	if next := applyRevocations(selectDirectory(c.GetDirectory(), c.watchers), previous, directory); next != c.GetDirectory() {
+	own := c.GetDirectory()
+	next := applyRevocations(selectDirectory(own, c.watchers), previous, directory).MergeRevocations(own).MergeRevocations(directory)
+	if next != own {
 		c.adoptDirectory(next)
+	}
+	switch {
+	case directory == nil:
+	case directory.Epoch == next.Epoch && !proto.Equal(directory, next):
+		syncutil.Notify(c.mismatchHints)
+	case directory.EpochTimeMs < next.EpochTimeMs && directory.Epoch != previous.GetEpoch():
+		c.options.Logger.Warn("ignoring coordinators of an epoch that a restore replaced", "coordinators", directory.CoordinatorAddresses,
+			"epoch", directory.Epoch, "current_epoch", next.Epoch)
 	}
 	c.updateWatchers()
 }
@@ -134,9 +141,9 @@ func (c *Client) getWatchError() error {
 
 // selectDirectory returns the directory to follow, which is current unless a watcher has a better one.
 //
-// Epochs are random and have no order. Another epoch replaces the current one only when a majority of its own
-// coordinators report it, and they outnumber those that report the current epoch or have yet to answer. So a
-// coordinator that starts with a disk from before a restore changes nothing.
+// Another epoch replaces the current one only when a majority of its own coordinators report it, and never if it is
+// earlier. So a coordinator that starts with a disk from before a restore changes nothing. The epochs of earlier releases
+// have no order, so those coordinators must also outnumber the ones that report the current epoch or have yet to answer.
 func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wire.Directory {
 	for _, address := range slices.Sorted(maps.Keys(watchers)) {
 		switch candidate := watchers[address].directory; {
@@ -147,10 +154,11 @@ func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wir
 			if candidate.Version > current.Version {
 				current = candidate
 			}
-		default:
+		case candidate.EpochTimeMs >= current.EpochTimeMs:
 			candidateCount, _ := countReports(candidate, watchers)
 			currentCount, pendingCount := countReports(current, watchers)
-			if 2*candidateCount > len(candidate.CoordinatorAddresses) && candidateCount > currentCount+pendingCount {
+			isLater := candidate.EpochTimeMs > current.EpochTimeMs || candidateCount > currentCount+pendingCount
+			if isLater && 2*candidateCount > len(candidate.CoordinatorAddresses) {
 				current = candidate
 			}
 		}
@@ -161,8 +169,9 @@ func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wir
 // applyRevocations returns current without the credentials that one coordinator revoked between previous and next, either
 // of which may be nil. After old disks took the root group back in time, its changes have versions that selectDirectory
 // ignores. A revocation is final, so one from a replica that merely lags changes nothing, and the result is current.
+// From catalog version 3 on, the directory lists the revoked credentials.
 func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
-	if next == nil || next == current || next.Epoch != current.Epoch {
+	if next == nil || next == current || next.Epoch != current.Epoch || next.HasCatalogVersion(wire.CatalogVersion3) {
 		return current
 	}
 	merged := proto.CloneOf(current)
@@ -176,25 +185,6 @@ func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
 		return current
 	}
 	return merged
-}
-
-// applyQuorumRevocations adds the root group's revoked peers and invitations to a directory of a lost history. They can
-// be readmitted, so a replica that may merely lag is not believed.
-func (c *Client) applyQuorumRevocations() {
-	ctx, cancel := context.WithTimeout(c.ctx, quorumTimeout)
-	defer cancel()
-	version := c.GetDirectory().GetVersion()
-	current, err := UpdateDirectory(ctx, c.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
-	if err != nil {
-		syncutil.Sleep(c.ctx, confirmRetryInterval)
-		syncutil.Notify(c.revocationHints)
-		return
-	}
-	c.watchMutex.Lock()
-	defer c.watchMutex.Unlock()
-	if own := c.GetDirectory(); c.ctx.Err() == nil && own.Epoch == current.Epoch && own.Version == version && current.Version <= version {
-		c.adoptDirectory(mergeRevokedIDs(own, current))
-	}
 }
 
 func mergeRevokedIDs(current, other *wire.Directory) *wire.Directory {

@@ -26,8 +26,10 @@ type Backup struct {
 	Summary BackupSummary
 	// Directory is the cluster's directory at the time of the backup.
 	Directory *wire.Directory
-	file      *os.File
-	content   *io.SectionReader
+	// ClosedBuckets were public in the backup. Restore sets it.
+	ClosedBuckets []string
+	file          *os.File
+	content       *io.SectionReader
 }
 
 // OpenBackup reads and verifies a whole backup file. The caller must call Close.
@@ -92,7 +94,9 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup *Backup, waitTimeout time.Duration) error {
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++
-	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli(), HasBackup: backup != nil}
+	now := time.Now()
+	directory = s.mergeGatewayDirectories(ctx, directory, now)
+	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: now.UnixMilli(), HasBackup: backup != nil}
 	if err := catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs)); err != nil {
 		return err
 	}
@@ -105,7 +109,15 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 		}
 	}
 	if backup != nil {
-		if _, err := readBackup(backup.content, s.ClusterFile.Key, func(chunk *wire.StateChunk) error { return s.stageChunk(ctx, directory, chunk) }); err != nil {
+		_, err := readBackup(backup.content, s.ClusterFile.Key, func(chunk *wire.StateChunk) error {
+			buckets, err := closePublicBuckets(chunk)
+			if err != nil {
+				return err
+			}
+			backup.ClosedBuckets = append(backup.ClosedBuckets, buckets...)
+			return s.stageChunk(ctx, directory, chunk)
+		})
+		if err != nil {
 			return fmt.Errorf("%w; no replica was created, so restore can be run again", err)
 		}
 	}

@@ -97,6 +97,9 @@ func (t *witnessTable) requireConfirmation() error {
 		return nil
 	}
 	addresses := t.listGateways()
+	if len(addresses) == 0 {
+		return nil // No gateway has served this cluster, so there is no witness to wait for.
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return link.Errorf(link.CodeUnavailable,

@@ -9,7 +9,7 @@ import (
 )
 
 // ShareConfirmation is served by every coordinator, to the leaders of its shards.
-var ShareConfirmation = link.Method[ShareConfirmationRequest, ShareConfirmationResponse]{ID: 170, Name: "ShareConfirmation"}
+var ShareConfirmation = link.Method[ShareConfirmationRequest, ShareConfirmationResponse]{ID: 137, Name: "ShareConfirmation"}
 
 // AppendWitnessReport returns a copy of an encoded message that also has report.
 func AppendWitnessReport(message []byte, report *WitnessReport) ([]byte, error) {

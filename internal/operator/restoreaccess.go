@@ -1,0 +1,62 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/consensus"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// mergeGatewayDirectories returns a restore's directory with the revocations of the gateways that answer, and with an
+// epoch time above theirs and the backup's. The other gateways send their revocations when they reach the new cluster.
+func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, now time.Time) *wire.Directory {
+	answers := make([]*wire.Directory, len(directory.GatewayAddresses))
+	var calls sync.WaitGroup
+	for index, address := range directory.GatewayAddresses {
+		calls.Go(func() {
+			var err error
+			if answers[index], err = wire.GetConfirmedDirectory.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &wire.Empty{}); err != nil {
+				s.logger.Warn("a gateway did not list its revocations", "gateway", address, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+	merged := proto.CloneOf(directory)
+	merged.EpochTimeMs = max(now.UnixMilli(), directory.EpochTimeMs+1)
+	for _, answer := range answers {
+		merged = merged.MergeRevocations(answer)
+		merged.EpochTimeMs = max(merged.EpochTimeMs, answer.GetEpochTimeMs()+1)
+	}
+	return merged
+}
+
+// closePublicBuckets ends anonymous reads in a chunk of a backup, because they may have been ended since. It returns the
+// buckets that were public.
+func closePublicBuckets(chunk *wire.StateChunk) (buckets []string, err error) {
+	if chunk.GroupId != wire.GetShardGroup(0) {
+		return nil, nil
+	}
+	records := make([]byte, 0, len(chunk.Records))
+	err = consensus.DecodeRecords(chunk.Records, func(key, value []byte) (err error) {
+		if key[0] == byte(wire.NameTable_NAME_TABLE_BUCKETS) {
+			record := &wire.BucketRecord{}
+			if err := proto.Unmarshal(value, record); err != nil {
+				return fmt.Errorf("decode the record of bucket %q: %w", key[1:], err)
+			}
+			if record.ClosePublicRead() {
+				buckets = append(buckets, string(key[1:]))
+			}
+			value, err = proto.Marshal(record)
+		}
+		records = protowire.AppendBytes(protowire.AppendBytes(records, key), value)
+		return err
+	})
+	chunk.Records = records
+	return buckets, err
+}
