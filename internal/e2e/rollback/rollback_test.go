@@ -1,0 +1,156 @@
+//go:build unix
+
+package rollback
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+const (
+	peerCount    = 4
+	bucketPath   = "/v1/buckets/family"
+	originalPath = bucketPath + "/objects/original"
+	copyPath     = bucketPath + "/objects/copy"
+)
+
+var absentHashPath = "/v1/files/" + strings.Repeat("0", 64)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+type testCluster struct {
+	*clustertest.Cluster
+	coordinators, gateways []string
+}
+
+// startCluster starts a cluster of one shard, with an object at originalPath.
+func startCluster(t *testing.T, coordinatorCount, gatewayCount int) *testCluster {
+	c := &testCluster{Cluster: clustertest.Start(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.GatewayCount, options.Peers = coordinatorCount, gatewayCount, localcluster.GeneratePeers(peerCount)
+		options.Settings.ShardCount, options.Settings.Target = 1, 3
+	})}
+	c.coordinators, c.gateways = c.ListNodes(localcluster.RoleCoordinator), c.ListNodes(localcluster.RoleGateway)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, originalPath, clustertest.MakeContent(1000))
+	return c
+}
+
+// copyCoordinatorDisks returns a function that kills the coordinators, and puts the copies back.
+func (c *testCluster) copyCoordinatorDisks() (restoreDisks func()) {
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	defer c.ApplyToNodes(c.StartNode, c.coordinators...)
+	return c.CopyDisks(c.coordinators...)
+}
+
+func (c *testCluster) takeBackup() (path string) {
+	path = filepath.Join(c.T.TempDir(), "catalog.backup")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	return path
+}
+
+func (c *testCluster) restoreBackup(path string) (closedBuckets []string) {
+	c.ApplyToNodes(c.WipeNode, c.coordinators...)
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	var result struct {
+		ClosedBuckets []string `json:"closed_buckets"`
+	}
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &result, "restore", path)
+	return result.ClosedBuckets
+}
+
+func (c *testCluster) checkStatus(expected, gatewayIndex int, method, path string, headers ...string) error {
+	response, err := c.SendRequest(gatewayIndex, method, path, nil, headers...)
+	if err == nil && response.StatusCode != expected {
+		return fmt.Errorf("%s %s on gateway %d has status %d, expected %d: %s", method, path, gatewayIndex, response.StatusCode, expected, response.Body)
+	}
+	return err
+}
+
+func (c *testCluster) waitForStatus(expected, gatewayIndex int, path string, headers ...string) {
+	c.T.Helper()
+	c.WaitUntil(func() error { return c.checkStatus(expected, gatewayIndex, http.MethodGet, path, headers...) })
+}
+
+// A second name leaves no trace on the peers, and the gateway is killed right after it has acknowledged the name.
+func TestRestartedGatewayRevealsLostName(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	content := c.RequireStatus(http.StatusOK, http.MethodGet, originalPath, nil).Body
+	restoreDisks := c.copyCoordinatorDisks()
+	c.RequireStatus(http.StatusOK, http.MethodPut, copyPath+"?copy_from=family/original", nil)
+	c.ApplyToNodes(c.KillNode, c.gateways...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, slices.Concat(c.coordinators, c.gateways)...)
+	c.waitForStatus(http.StatusOK, 0, originalPath)
+
+	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
+	c.RequireOperatorCommand(cliutil.ExitDegraded, nil, "fsck")
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
+}
+
+func TestOnlyWitnessOfLostNameIsAwaited(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	content := c.RequireStatus(http.StatusOK, http.MethodGet, originalPath, nil).Body
+	// Without a position, the first gateway is no witness, and the wait for the others has no timeout.
+	c.ApplyToNodes(c.WipeNode, c.gateways[0])
+	restoreDisks := c.copyCoordinatorDisks()
+	if response := c.WaitForAnswer(1, http.MethodPut, copyPath+"?copy_from=family/original", nil); response.StatusCode != http.StatusOK {
+		t.Fatalf("the copy has status %d, expected 200", response.StatusCode)
+	}
+	c.ApplyToNodes(c.KillNode, c.gateways[1:]...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, c.coordinators[0], c.gateways[0])
+	c.waitForStatus(http.StatusOK, 0, originalPath)
+
+	for _, path := range []string{copyPath, absentHashPath} {
+		c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, path))
+	}
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
+	c.ApplyToNodes(c.StartNode, c.gateways[1:]...)
+	c.waitForStatus(http.StatusOK, 1, bucketPath)
+	c.WaitUntil(func() error {
+		if result := c.RunCommand("fsck", "--cluster-file", c.Manifest().ClusterFile); result.ExitCode != cliutil.ExitDegraded {
+			return fmt.Errorf("fsck has exit code %d, expected %d", result.ExitCode, cliutil.ExitDegraded)
+		}
+		return nil
+	})
+}
+
+// With two of three gateways down, only the coordinators that kept running can confirm the new leader's history.
+func TestElectionAwaitsNoGateway(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	c.ApplyToNodes(c.KillNode, c.gateways[1:]...)
+	for _, coordinator := range c.coordinators {
+		c.ApplyToNodes(c.PauseNode, coordinator)
+		c.waitForStatus(http.StatusNotFound, 0, absentHashPath)
+		c.ApplyToNodes(c.ResumeNode, coordinator)
+	}
+}
+
+func TestDiskFromBeforeRestoreIsRefused(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	restoreOldDisk := c.copyCoordinatorDisks()
+	c.restoreBackup(c.takeBackup())
+	c.RequireStatus(http.StatusOK, http.MethodPut, copyPath+"?copy_from=family/original", nil)
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	restoreCurrentDisk := c.CopyDisks(c.coordinators...)
+
+	restoreOldDisk()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "list") // The old disk leads.
+	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
+
+	restoreCurrentDisk()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	c.waitForStatus(http.StatusOK, 0, copyPath)
+}

@@ -1,0 +1,159 @@
+package shardleader
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// restartUnconfirmed starts a leader as after a start of every coordinator, and returns the position before that.
+func (s *simulation) restartUnconfirmed(gateways ...string) *wire.HistoryPosition {
+	position := s.leader.Load().GetPosition()
+	s.stopLeader()
+	s.configureTerm = func(_ context.Context, config *Config) { config.ListGateways = func() []string { return gateways } }
+	s.startLeader()
+	return position
+}
+
+func (s *simulation) reportPosition(address string, position *wire.HistoryPosition) {
+	ctx, err := s.leader.Load().CheckWitness(s.t.Context(), &wire.WitnessReport{GatewayAddress: address, Position: position})
+	s.require(err)
+	_, err = s.leader.Load().WatchDeletes(ctx, &wire.WatchDeletesRequest{GatewayId: uint64(time.Now().UnixNano()), Immediate: true})
+	s.require(err)
+}
+
+func (s *simulation) uploadReferencedFile() (*simulatedFile, *wire.FileReference) {
+	file, err := s.storeFile(nil, volumeFileSize, 3)
+	s.require(err)
+	entry := &wire.FileReference{FileId: file.id, Reference: wire.NewReference(0, time.Now())}
+	commit := &wire.CommitUploadRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation, Placements: file.placements, Reference: entry.Reference}
+	response, err := s.leader.Load().WriteBatch(s.t.Context(), &wire.WriteBatchRequest{
+		Writes: []*wire.ShardWrite{{Write: &wire.ShardWrite_CommitUpload{CommitUpload: commit}}},
+	})
+	s.require(err)
+	s.require(response.Results[0].Status.DecodeError())
+	return file, entry
+}
+
+func (s *simulation) deleteReference(entry *wire.FileReference) error {
+	_, err := s.leader.Load().DeleteFile(s.t.Context(), &wire.DeleteFileRequest{FileId: entry.FileId, Reference: entry.Reference})
+	return err
+}
+
+func (s *simulation) applyNameCommand(command *wire.NameCommand) error {
+	_, err := s.leader.Load().ApplyName(s.t.Context(), &wire.ApplyNameRequest{Command: command})
+	return err
+}
+
+func TestRemovalsWaitForConfirmation(t *testing.T) {
+	for name, test := range map[string]struct {
+		// lostChangeCount is the number of changes that the gateway has seen and the shard has lost.
+		lostChangeCount   uint64
+		expectedCopyCount int
+	}{"current disks": {0, 0}, "old disks": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+				deleted, deletedEntry := s.uploadReferencedFile()
+				swept, sweptEntry := s.uploadReferencedFile()
+				pending, err := s.storeFile(nil, volumeFileSize, 3)
+				s.require(err)
+				position := s.restartUnconfirmed("gateway")
+				position.ChangeCount += test.lostChangeCount
+				_, newEntry := s.uploadReferencedFile()
+				s.require(s.deleteReference(newEntry)) // A file of this term has no lost history.
+
+				requireOutcome := func(expectedCode link.Code, expectedCopyCount int) {
+					s.t.Helper()
+					entries := []*wire.FileReference{sweptEntry}
+					abort := &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, OperationId: wire.NewReference(0, time.Now())}
+					for index, err := range []error{
+						s.deleteReference(deletedEntry),
+						s.applyNameCommand(&wire.NameCommand{Command: &wire.NameCommand_AbortReferences{AbortReferences: &wire.AbortReferences{References: entries}}}),
+						s.applyNameCommand(&wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: &wire.SettleReferences{Removed: entries}}}),
+						s.applyNameCommand(&wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: abort}}),
+					} {
+						if link.GetCode(err) != expectedCode {
+							s.t.Errorf("removal %d returned %v; expected %v", index, err, expectedCode)
+						}
+					}
+					time.Sleep(4 * uploadTimeout)
+					for index, file := range []*simulatedFile{deleted, swept, pending} {
+						if copies := s.listDiskCopies(file); len(copies) != expectedCopyCount {
+							s.t.Errorf("file %d is on the peers %v; expected %d copies", index, copies, expectedCopyCount)
+						}
+					}
+				}
+				requireOutcome(link.CodeUnavailable, 3)
+				s.reportPosition("gateway", position)
+				requireOutcome(link.CodeOK, test.expectedCopyCount)
+			})
+		})
+	}
+}
+
+func TestOrdersOnRecordWaitForConfirmation(t *testing.T) {
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file, entry := s.uploadReferencedFile()
+		holders := s.listDiskCopies(file)
+		s.setOnline(false, holders...)
+		time.Sleep(time.Second)
+		s.require(s.deleteReference(entry))
+		position := s.restartUnconfirmed("gateway")
+		s.setOnline(true, holders...)
+		time.Sleep(time.Minute)
+		if copies := s.listDiskCopies(file); len(copies) != len(holders) {
+			s.t.Errorf("before the confirmation, the file is on the peers %v; expected %v", copies, holders)
+		}
+		s.reportPosition("gateway", position)
+		time.Sleep(time.Minute)
+		if copies := s.listDiskCopies(file); len(copies) != 0 {
+			s.t.Errorf("after the confirmation, the file is on the peers %v; expected none", copies)
+		}
+	})
+}
+
+func TestSufficientWitnesses(t *testing.T) {
+	for name, test := range map[string]struct {
+		withPosition, withoutPosition  []string
+		anonymousCount                 uint64
+		confirmsAtOnce, confirmsAtLast bool
+	}{
+		"all":                      {withPosition: []string{"a"}, withoutPosition: []string{"b", "c", "d"}, confirmsAtOnce: true, confirmsAtLast: true},
+		"half":                     {withPosition: []string{"a", "b"}, confirmsAtLast: true},
+		"one that restarts":        {withPosition: []string{"a", "a", "a", "a"}},
+		"unregistered ones":        {withPosition: []string{"a", "x", "y", "z"}},
+		"ones with empty disks":    {withPosition: []string{"a"}, withoutPosition: []string{"b", "c"}},
+		"ones of earlier releases": {withPosition: []string{"a", "b"}, anonymousCount: 2, confirmsAtOnce: true, confirmsAtLast: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3}, func(s *simulation) {
+				s.uploadFiles(1, smallFileSize)
+				position := s.restartUnconfirmed("a", "b", "c", "d")
+				for _, expected := range []bool{test.confirmsAtOnce, test.confirmsAtLast} {
+					for _, address := range test.withPosition {
+						s.reportPosition(address, position)
+						time.Sleep(time.Millisecond)
+					}
+					for _, address := range test.withoutPosition {
+						s.reportPosition(address, nil)
+					}
+					for gatewayID := range test.anonymousCount {
+						_, err := s.leader.Load().WatchDeletes(s.t.Context(), &wire.WatchDeletesRequest{GatewayId: gatewayID, Immediate: true})
+						s.require(err)
+					}
+					absenceErr := s.leader.Load().ConfirmFileAbsence(make([]byte, 32))
+					key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, "bucket", "absent")
+					response, err := s.leader.Load().GetNames(s.t.Context(), &wire.GetNamesRequest{Keys: [][]byte{key}})
+					s.require(err)
+					if (absenceErr == nil) != expected || response.MayLackNames == expected {
+						s.t.Errorf("an absent file has the error %v, and may_lack_names is %v; expected confirmed absence to be %v", absenceErr, response.MayLackNames, expected)
+					}
+					time.Sleep(absentWitnessTimeout)
+				}
+			})
+		})
+	}
+}
