@@ -39,7 +39,8 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	if err := group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	if response, err := c.readLocation(group, request.FileId); err != nil || response.Found {
+	response, err := c.readLocation(group, request.FileId)
+	if err != nil || response.Found {
 		return response, err
 	}
 	leader := c.getLeader(request.Shard)
@@ -48,6 +49,10 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	}
 	if err := checkShardOfRequest(request, request.Shard, leader.Settings.ShardCount); err != nil {
 		return nil, err
+	}
+	if request.AcceptsUnconfirmed && response.Deleted != nil && !leader.WaitForConfirmation() {
+		response.IsUnconfirmed = true
+		return response, nil
 	}
 	if err := leader.ConfirmFileAbsence(request.FileId); err != nil {
 		return nil, err

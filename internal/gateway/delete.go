@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -34,6 +35,9 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	defer cancel()
 	for {
 		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
+		if errors.Is(err, ErrDeletePending) {
+			return false, err
+		}
 		switch link.GetCode(err) {
 		case link.CodeOK:
 			if err := g.collectConfirmations(ctx, id, deleted); err != nil {
@@ -53,16 +57,18 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted covers the generations that this call or an earlier one deleted. It lacks the epoch.
 func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
-	lookup := &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true}
-	current, err := wire.Lookup.Call(ctx, s.getLeader(), lookup)
+	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})
 	if err != nil {
 		return false, nil, err
+	}
+	if current.IsUnconfirmed {
+		return false, nil, fmt.Errorf("%w: a registered gateway has not reported to the leader of shard %d", ErrDeletePending, s.index)
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
 	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected, Pending: current.Pending})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.
-		current, err = wire.Lookup.Call(ctx, s.getLeader(), lookup)
+		current, err = wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
 	} else if current.Found {
 		current.Deleted = expected
 	} else if answer.GetIsPendingDead() {

@@ -126,7 +126,10 @@ func (l *Leader) ConfirmHistory() { l.witnesses.confirm() }
 // HistoryConfirmed returns a channel that is closed once the term's history is confirmed.
 func (l *Leader) HistoryConfirmed() <-chan struct{} { return l.witnesses.confirmed }
 
+// WaitForConfirmation reports whether the history is confirmed, for which it waits only at the start of the term.
+func (l *Leader) WaitForConfirmation() bool { return l.witnesses.requireConfirmation() == nil }
+
 // mayLackNames reports whether a name that the shard lacks may have been acknowledged.
 func (l *Leader) mayLackNames() bool {
-	return l.witnesses.requireConfirmation() != nil || l.Shard.GetMeta().History.GetMayLackNames()
+	return !l.WaitForConfirmation() || l.Shard.GetMeta().History.GetMayLackNames()
 }

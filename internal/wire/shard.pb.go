@@ -83,9 +83,11 @@ type LookupRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FileId []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// True requires the catalog's current state for a present file too.
-	Linearizable  bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// True accepts a deleted file's record, with is_unconfirmed, from a leader that cannot confirm absence yet.
+	AcceptsUnconfirmed bool `protobuf:"varint,40,opt,name=accepts_unconfirmed,json=acceptsUnconfirmed,proto3" json:"accepts_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -139,6 +141,13 @@ func (x *LookupRequest) GetLinearizable() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAcceptsUnconfirmed() bool {
+	if x != nil {
+		return x.AcceptsUnconfirmed
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Found    bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -155,6 +164,8 @@ type LookupResponse struct {
 	ReferenceVersion uint64 `protobuf:"varint,8,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// For a file that is not found: its deleted generation, while the catalog has a record of it.
 	Deleted *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// With deleted: the leader awaits gateways, which may show that it has lost a later upload.
+	IsUnconfirmed bool `protobuf:"varint,40,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// The catalog went back in time and is not recovered yet, so other peers may have the file, even as a later generation.
 	MayLackHolders bool `protobuf:"varint,60,opt,name=may_lack_holders,json=mayLackHolders,proto3" json:"may_lack_holders,omitempty"`
 	// For a file that is not found: the generation of an upload that is neither committed nor aborted.
@@ -254,6 +265,13 @@ func (x *LookupResponse) GetDeleted() *FileVersion {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 func (x *LookupResponse) GetMayLackHolders() bool {
@@ -1732,11 +1750,12 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"b\n" +
+	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"\x93\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\"\xbf\x03\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12/\n" +
+	"\x13accepts_unconfirmed\x18( \x01(\bR\x12acceptsUnconfirmed\"\xe6\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1746,7 +1765,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
 	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
-	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x12(\n" +
+	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x12%\n" +
+	"\x0eis_unconfirmed\x18( \x01(\bR\risUnconfirmed\x12(\n" +
 	"\x10may_lack_holders\x18< \x01(\bR\x0emayLackHolders\x124\n" +
 	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
