@@ -105,7 +105,8 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 // GetRecoveryState returns the generations of a volume, which need not exist, that RecoverVolume may change.
 func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set) {
 	meta := s.GetMeta()
-	if !isRecoverable(meta, volumeID) {
+	// Every generation of a purged volume is dead, although it has no record either.
+	if !isRecoverable(meta, volumeID) || s.IsVolumePurged(volumeID) && s.GetVolume(volumeID) == nil {
 		return "", ""
 	}
 	volume := cmp.Or(s.GetVolume(volumeID), &Volume{})

@@ -88,3 +88,26 @@ func TestRootGroupAdoptsLostRevocations(t *testing.T) {
 		t.Errorf("a repeated merge changed the directory to {%v}; expected {%v}", again, readmitted)
 	}
 }
+
+// Two peers that return with such copies on old disks would otherwise be taken for witnesses of a rollback.
+func TestPurgedVolumeHasNoUnknownGenerations(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	file := shard.upload(makeFileID(1), lostVolumeID, "")
+	shard.execute(&catalogpb.RemoveReference{FileId: makeFileID(1)})
+	for placement := range uint32(3) {
+		for _, change := range []catalogpb.ChangeHolder_Change{catalogpb.ChangeHolder_CHANGE_EXPIRE, catalogpb.ChangeHolder_CHANGE_FORGET} {
+			requireSuccess(t, shard.execute(&catalogpb.ChangeHolder{VolumeId: lostVolumeID, Placement: placement + 1, Change: change}).Err)
+		}
+	}
+	shard.execute(&catalogpb.PurgeRecords{VolumeId: lostVolumeID})
+	if !shard.IsVolumePurged(lostVolumeID) {
+		t.Fatalf("the volume is %+v; expected it to be purged", shard.GetVolume(lostVolumeID))
+	}
+	shard.execute(&wire.HistoryCommand{TimeMs: testRestoreTime.UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: 7}})
+	for volumeID, expected := range map[uint64]bool{lostVolumeID: false, otherVolumeID: true} {
+		if unknown, _ := shard.GetRecoveryState(volumeID); unknown.Contains(file.Generation) != expected {
+			t.Errorf("generation %d of volume %016x is unknown: %v; expected %v", file.Generation, volumeID, !expected, expected)
+		}
+	}
+}
