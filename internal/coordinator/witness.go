@@ -10,13 +10,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// A leader asks its voters every confirmationPollInterval until its history is confirmed, and then tells them so every
-	// confirmationShareInterval, because one may have restarted.
-	confirmationPollInterval  = 250 * time.Millisecond
+	// A leader calls its voters every confirmationPollInterval while one answers that it lacks the confirmation, and
+	// otherwise every confirmationShareInterval, because one may have restarted.
+	confirmationPollInterval  = 100 * time.Millisecond
 	confirmationShareInterval = time.Second
 	confirmationCallTimeout   = time.Second
 )
@@ -98,39 +99,39 @@ func (c *coordinator) shareConfirmation(_ context.Context, request *wire.ShareCo
 func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensus.Group, leader *shardleader.Leader) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for confirmed := leader.HistoryConfirmed(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		request := &wire.ShareConfirmationRequest{Shard: wire.GetGroupShard(group.ID())}
-		interval := confirmationPollInterval
-		if confirmed == nil {
-			request.ConfirmedTermId, interval = leader.GetPosition().GetTermId(), confirmationShareInterval
+		if leader.IsHistoryConfirmed() {
+			request.ConfirmedTermId = leader.GetPosition().GetTermId()
 		}
 		var confirmedCount atomic.Int64
-		voters := group.GetStatus().Voters
+		voters, refusals := group.GetStatus().Voters, make(chan struct{}, 1)
 		for _, address := range voters {
 			calls.Go(func() {
-				if c.askVoter(ctx, address, request) && int(confirmedCount.Add(1)) > len(voters)/2 {
+				switch response, err := c.askVoter(ctx, address, request); {
+				case err != nil:
+				case !response.HasConfirmedHistory:
+					syncutil.Notify(refusals)
+				case int(confirmedCount.Add(1)) > len(voters)/2:
 					leader.ConfirmHistory()
 				}
 			})
 		}
 		select {
 		case <-ctx.Done():
-		case <-confirmed:
-			confirmed = nil
-		case <-time.After(interval):
+		case <-refusals:
+			syncutil.Sleep(ctx, confirmationPollInterval)
+		case <-time.After(confirmationShareInterval):
 		}
 	}
 }
 
-// askVoter returns false for a voter that does not answer, or whose release lacks the method.
-func (c *coordinator) askVoter(ctx context.Context, address string, request *wire.ShareConfirmationRequest) (hasConfirmedHistory bool) {
+// askVoter fails for a coordinator of an earlier release.
+func (c *coordinator) askVoter(ctx context.Context, address string, request *wire.ShareConfirmationRequest) (*wire.ShareConfirmationResponse, error) {
+	if address == c.config.AdvertiseAddress {
+		return c.shareConfirmation(ctx, request)
+	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
 	defer cancel()
-	var response *wire.ShareConfirmationResponse
-	if address == c.config.AdvertiseAddress {
-		response, _ = c.shareConfirmation(ctx, request)
-	} else {
-		response, _ = wire.ShareConfirmation.Call(ctx, c.pool.Get(address), request)
-	}
-	return response.GetHasConfirmedHistory()
+	return wire.ShareConfirmation.Call(ctx, c.pool.Get(address), request)
 }

@@ -123,8 +123,8 @@ func (l *Leader) CheckWitness(ctx context.Context, report *wire.WitnessReport) (
 // ConfirmHistory states that a majority of the voters kept running since their history was confirmed.
 func (l *Leader) ConfirmHistory() { l.witnesses.confirm() }
 
-// HistoryConfirmed returns a channel that is closed once the term's history is confirmed.
-func (l *Leader) HistoryConfirmed() <-chan struct{} { return l.witnesses.confirmed }
+// IsHistoryConfirmed reports whether the term's history is confirmed.
+func (l *Leader) IsHistoryConfirmed() bool { return l.witnesses.isConfirmed() }
 
 // WaitForConfirmation reports whether the history is confirmed, for which it waits only at the start of the term.
 func (l *Leader) WaitForConfirmation() bool { return l.witnesses.requireConfirmation() == nil }

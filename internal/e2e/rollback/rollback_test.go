@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -130,6 +131,15 @@ func TestOnlyWitnessOfLostNameIsAwaited(t *testing.T) {
 func TestElectionAwaitsNoGateway(t *testing.T) {
 	c := startCluster(t, 3, 3)
 	c.ApplyToNodes(c.KillNode, c.gateways[1:]...)
+	for _, address := range c.Client().GetDirectory().CoordinatorAddresses {
+		c.WaitUntil(func() error {
+			response, err := wire.ShareConfirmation.Call(t.Context(), c.GetPool().Get(address), &wire.ShareConfirmationRequest{})
+			if err == nil && !response.HasConfirmedHistory {
+				return fmt.Errorf("coordinator %s has no confirmed history", address)
+			}
+			return err
+		})
+	}
 	for _, coordinator := range c.coordinators {
 		c.ApplyToNodes(c.PauseNode, coordinator)
 		c.waitForStatus(http.StatusNotFound, 0, absentHashPath)

@@ -109,7 +109,7 @@ var plantedBugs = []struct {
 		{"internal/shardleader/rollback.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
-		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})", "current := &wire.LookupResponse{}"},
 		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
