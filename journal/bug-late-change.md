@@ -1,0 +1,32 @@
+# A late change destroyed a later upload
+
+**Found by** two model testers, of the clients and of plain use.
+
+**Symptom.** A gateway paused, or dropped packets, for 10 s during `holdfast rm -r`. The command moved to another gateway and exited with 0, and so did
+a new `put`. Then 1 to 42% of the new files vanished. An overwrite reverted alike, and so did a change that had been answered with 503.
+
+**Cause.** Each gateway drew its own operation ID, and the change had no condition. So the shard accepted every abandoned attempt for an hour.
+
+**Fix.** A change can be late in three places, and each has one rule, in `internal/changeguard` and `internal/catalog/changelog.go`.
+
+| Late | Rule |
+| --- | --- |
+| Between the client and the gateway | All attempts carry one `Idempotency-Key`, or an AWS SDK's invocation ID. The shard applies the first and answers the others from its record. Our client also resets the connections that it abandons. |
+| In the gateway, after the client has left | The gateway reads the shard's change counter, then asks the kernel whether the client is still connected, then sends the counter as a fence. The shard refuses a change whose key has a later one. The gateway repeats that for a client that still waits. |
+| Between the gateway and the leader | The command has a deadline on the leader's monotonic clock. A gateway that gets no answer waits for that deadline before it answers 503. |
+
+For a delete by hash the file's version is the fence, and for a bucket its version. A move records the source version that it copied, because a
+repeated move that deleted the source's current version could remove the last name of two crossing moves.
+
+**Rejected.** The content's hash as a condition misses an upload of equal bytes. A plain compare-and-swap lets one of N concurrent writers pass in each
+round; here a change counts from its first attempt, so all pass in the second. The date in an S3 signature comes from the client's clock.
+
+**Tests.** `internal/e2e/namechanges`: `TestLateAttemptOfRetriedRequestChangesNothing`, `TestChangeOfDepartedClientDoesNotUndoLaterWrite` and
+`TestFailedChangeDoesNotApplyAfterItsAnswer`. `internal/catalog`: `TestFenceRefusesOnlyOvertakenChanges`.
+
+**Cost.** One more linearizable read for each change, and one or two records that last one to two hours. 64 writers of one key made 500 changes a second
+instead of 740, in one run on a busy machine. A change whose leader does not answer gets its 503 no sooner than 5.5 s after it was sent.
+
+**What remains.** A request that a proxy or the network holds back, and delivers without its client's disconnect, looks like a new one. It is refused only
+if another attempt with its key has succeeded within the last hour. A command that the leader proposed before its deadline can commit just after the 503, but
+never after a later write. All rules need catalog version 3 and upgraded gateways.
