@@ -135,7 +135,8 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	}
 	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
 		object.GetSha256(), object.GetOffset(), object.GetSize(), change.Condition.GetEntityTag(), len(change.SourceReference))
-	for attempt := range uint32(maxAttempts) {
+	// On a key with many writers, the number of attempts has no useful limit.
+	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
 			return s.submitChange(ctx, shard, change)

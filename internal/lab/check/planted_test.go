@@ -113,10 +113,12 @@ var plantedBugs = []struct {
 		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
-		{"internal/catalog/names.go", "case t.read(outcomeKey, result) &&", "case false &&"},
+		{"internal/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
+		{"internal/names/commit.go", "if !s.hasCatalogVersion3() {\n\t\tif err", "if true {\nif err"},
+		{"internal/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
 	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
-		{"internal/names/names.go", "s.submitChange(ctx, shard, change)", "s.submitChange(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/names/commit.go", "s.sendUntilFinal(ctx, shard, change)", "s.sendUntilFinal(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
