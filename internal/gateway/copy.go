@@ -39,8 +39,9 @@ type copyJob struct {
 	shard   *shard
 	request *wire.CopyFilesRequest
 	// abort ends the job when the destination fails.
-	abort            context.CancelFunc
-	transferredBytes atomic.Int64
+	abort             context.CancelFunc
+	transferredBytes  atomic.Int64
+	isDestinationFull atomic.Bool
 	// sourceFailures holds, by source index, the error of a source that is unreachable.
 	sourceFailures []atomic.Pointer[error]
 
@@ -88,6 +89,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	_ = files.Wait() // Failures are in job.failure.
 
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
+	answer.IsDestinationFull = job.isDestinationFull.Load()
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
 	}
@@ -142,6 +144,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		err = writer.appendPart(ctx, index, newSealedPart(sealed))
 		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
 			// The other files would use the source's uplink for nothing.
+			j.isDestinationFull.CompareAndSwap(false, code == link.CodeFull)
 			j.recordResult(file, err)
 			j.abort()
 		}

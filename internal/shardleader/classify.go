@@ -1,7 +1,10 @@
 package shardleader
 
 import (
+	"time"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
@@ -15,6 +18,8 @@ const (
 	classOnline holderClass = 1 << iota
 	// classTrusted holders do not fail audits.
 	classTrusted
+	// classTimely holders' uplinks are not known to be below minServingRate.
+	classTimely
 	// classPresumed holders are online, or cannot be observed.
 	classPresumed
 	// classCounted holders' copies count toward the copy limit.
@@ -24,9 +29,11 @@ const (
 	// classExpirable holders have a slot that may be given away.
 	classExpirable
 
-	// classReachable copies count toward floor, and classExpected ones postpone a repair.
+	// classReachable holders take part in uploads.
 	classReachable = classOnline | classTrusted
-	classExpected  = classPresumed | classTrusted
+	// classServing copies count toward floor, and classExpected ones postpone a repair.
+	classServing  = classReachable | classTimely
+	classExpected = classPresumed | classTrusted | classTimely
 	// classMember holders count toward target: each new file of the volume is written or owed to them.
 	classMember = classWritable | classCounted
 	// classReliable copies may justify the drop of another holder's.
@@ -44,6 +51,9 @@ func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClas
 	if !peer.Distrusted {
 		class |= classTrusted
 	}
+	if !isTooSlow(peer) {
+		class |= classTimely
+	}
 	if holder.IsWritable() {
 		class |= classWritable
 	}
@@ -53,6 +63,14 @@ func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClas
 		class |= classExpirable
 	}
 	return class
+}
+
+// minServingRate, in bytes per second, delivers one chunk within readProbeTimeout.
+const minServingRate = crypt.SealedChunkSize / int64(readProbeTimeout/time.Second)
+
+func isTooSlow(peer *roster.Peer) bool {
+	rate := peer.Spec.GetMeasuredUplinkBytesPerSecond()
+	return rate > 0 && rate < minServingRate
 }
 
 func (c holderClass) includes(required holderClass) bool { return c&required == required }

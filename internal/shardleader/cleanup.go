@@ -10,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -39,13 +38,14 @@ type cleanupPlan struct {
 	orders []cleanupStep
 	// emptyHolders may be dropped.
 	emptyHolders []*catalog.Holder
+	unusedSlots  []unusedSlots
 	// excess is the files that have more slots than the copy limit.
 	excess   seqset.Set
 	canPurge bool
 }
 
 func (p cleanupPlan) isEmpty() bool {
-	return len(p.orders)+len(p.emptyHolders) == 0 && p.excess.IsEmpty() && !p.canPurge
+	return len(p.orders)+len(p.emptyHolders)+len(p.unusedSlots) == 0 && p.excess.IsEmpty() && !p.canPurge
 }
 
 func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
@@ -73,8 +73,13 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
 		}
-		if holder.HasCopies() && peer.IsOnline() && peer.isInventoried && !isTransferring && isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() {
+		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring {
+			continue
+		}
+		if isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() {
 			plan.emptyHolders = append(plan.emptyHolders, holder)
+		} else if files := m.listUnusedSlots(state, holder); !files.IsEmpty() && m.canEvictUnusedSlots() {
+			plan.unusedSlots = append(plan.unusedSlots, unusedSlots{holder, files})
 		}
 	}
 	return plan
@@ -96,8 +101,10 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 		}
 		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
-	if len(plan.emptyHolders) > 0 {
-		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error { return m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders) }, nil)
+	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
+		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
+			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.evictUnusedSlots(ctx, volume, plan.unusedSlots))
+		}, nil)
 	}
 	if plan.canPurge {
 		m.startTask(ctx, taskCleanup, &work.purge, func(ctx context.Context) error { return m.purgeRecords(ctx, volume.ID) }, nil)
@@ -158,7 +165,7 @@ func (l *Leader) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume,
 		if l.Shard.GetVolume(volume.ID) != volume {
 			break
 		}
-		dropErr := l.dropEmptyHolder(ctx, volume, holders[index])
+		dropErr := l.beginDrop(ctx, volume, holders[index])
 		if dropErr == nil {
 			return nil
 		}
@@ -195,31 +202,28 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
 }
 
-// finishDrop orders a drop. A holder that was dropped for being empty stays if a late append has reached it since.
-func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement}
-	if holder.Missing == volume.Live {
-		request.ExpectedAbsent = []byte(holder.Missing.Subtract(holder.Corrupt).Subtract(holder.Unremoved))
-	}
-	_, err := wire.DropVolume.Call(ctx, l.Network.Route(holder.PeerID), request)
-	if link.GetCode(err) == link.CodeConflict && len(request.ExpectedAbsent) > 0 {
-		if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_CANCEL_DROP); err != nil {
-			return err
-		}
-		return l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID})
-	}
-	if err != nil {
-		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
-	}
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
-}
-
 // removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	return errors.Join(l.sendRemoval(ctx, volume, holder, evicted, true), l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), false))
+	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), false)
+	return errors.Join(deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
+}
+
+// removeEvictedCopies sends the order for those of the evicted files that pass the guard. The others keep their slots,
+// and are a source for a reconstruction.
+func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, evicted seqset.Set) error {
+	if evicted.IsEmpty() {
+		return nil
+	}
+	key := makeHolderKey(volume, holder)
+	verdict, err := l.guardRemoval(ctx, key, evicted)
+	if err == nil {
+		err = l.sendRemoval(ctx, volume, holder, evicted.Subtract(verdict.needed), true)
+	}
+	if err == nil && !verdict.needed.IsEmpty() {
+		return newNeededBytesError(key, verdict.needed)
+	}
+	return err
 }
 
 func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, isSurplus bool) error {
@@ -244,36 +248,4 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 		generations = generations.Subtract(batch)
 	}
 	return nil
-}
-
-// dropEmptyHolder frees the slot of a holder that has no copy. It asks the peer first, so that a wrong record
-// cannot destroy data.
-func (l *Leader) dropEmptyHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	if !l.closeIdleVolume(volume) {
-		return fmt.Errorf("an upload may be writing to placement %d of volume %016x", holder.Placement, volume.ID)
-	}
-	if err := l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}); err != nil {
-		return err
-	}
-	// Bytes that failed verification may still be the best that is left of a file.
-	if err := l.verifyElsewhere(ctx, volume, holder, holder.Corrupt); err != nil {
-		return err
-	}
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
-}
-
-// verifyElsewhere reads and verifies files on the online, active holders other than the given one.
-func (l *Leader) verifyElsewhere(ctx context.Context, volume *catalog.Volume, excluded *catalog.Holder, files seqset.Set) error {
-	if files.IsEmpty() {
-		return nil
-	}
-	job := &copyJob{volumeID: volume.ID, files: files}
-	for _, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classReliable) && holder.PeerID != excluded.PeerID {
-			job.sourcePeerIDs = append(job.sourcePeerIDs, holder.PeerID)
-		}
-	}
-	err := l.runCopyJob(ctx, job)
-	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
-	return err
 }

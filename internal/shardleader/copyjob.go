@@ -26,9 +26,7 @@ const (
 	unlimitedBytes  = math.MaxInt64
 	// maxBatchAttempts counts consecutive attempts that copy nothing.
 	maxBatchAttempts = 2
-	// minTransferRate, in bytes per second, sets the timeout of a batch. Gateways detect stalled peers much sooner.
-	minTransferRate = 8 << 10
-	recordTimeout   = 5 * time.Second
+	recordTimeout    = 5 * time.Second
 )
 
 // copyJob copies files from sources to a destination through a gateway, or without a destination verifies them.
@@ -47,6 +45,8 @@ type copyJob struct {
 	transferredBytes int64
 	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
 	hasPeerFailed bool
+	// isDestinationFull reports that the destination refused a file for lack of space, which ends the job.
+	isDestinationFull bool
 }
 
 func (j *copyJob) listNeededFiles() seqset.Set {
@@ -104,6 +104,8 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case job.isDestinationFull:
+			return err
 		case err == nil || job.copied != copiedBefore:
 			attempt = 0
 		case attempt >= maxBatchAttempts:
@@ -116,27 +118,39 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 	}
 }
 
-func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.FileEntry) error {
-	var batchBytes int64
+func sumSealedSizes(files []*wire.FileEntry) (total int64) {
 	for _, file := range files {
-		batchBytes += file.SealedSize
+		total += file.SealedSize
 	}
+	return total
+}
+
+func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.FileEntry) error {
+	batchBytes := sumSealedSizes(files)
+	var sourceID uint64
 	var gateway link.Caller
 	var err error
-	for _, peerID := range job.sourcePeerIDs {
-		if gateway, err = l.Network.RouteToGateway(peerID); err == nil {
+	for _, sourceID = range job.sourcePeerIDs {
+		if gateway, err = l.Network.RouteToGateway(sourceID); err == nil {
 			break
 		}
 	}
 	if gateway == nil {
 		return fmt.Errorf("none of the %d sources of volume %016x is online", len(job.sourcePeerIDs), job.volumeID)
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout+time.Duration(batchBytes/minTransferRate)*time.Second)
+	start, baseTimeout, doubleCount := time.Now(), l.computeBaseTimeout(sourceID, batchBytes), 0
+	if !job.samplesChunk {
+		doubleCount = l.maintenance.batchTimeouts.getDoubleCount(sourceID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, baseTimeout<<doubleCount)
 	defer cancel()
 	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 	})
+	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
+		l.maintenance.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
+	}
 	if err != nil {
 		job.transferredBytes += batchBytes
 		return fmt.Errorf("copy files of volume %016x: %w", job.volumeID, err)
@@ -148,7 +162,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	job.copied = job.copied.Union(copied)
 	if copied.Count() < int64(len(files)) {
-		job.hasPeerFailed = true
+		job.hasPeerFailed, job.isDestinationFull = true, response.IsDestinationFull
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
 	return nil

@@ -67,7 +67,7 @@ func (l *Leader) reserveSlots(ctx context.Context, volumeID, peerID uint64, file
 // evictEmptySlots commits the eviction of those of a placement's slots of files for which no bytes are on record.
 func (l *Leader) evictEmptySlots(ctx context.Context, volumeID uint64, placement uint32, files seqset.Set) error {
 	// Every slot is in excess of a SlotCount of 0.
-	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files)}
+	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files), KeepsOwed: l.HasCatalogVersion(wire.CatalogVersion3)}
 	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: command}})
 	return err
 }

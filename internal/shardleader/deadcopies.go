@@ -35,9 +35,18 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
 func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
-	request, route := &wire.ListFilesRequest{VolumeId: volumeID}, l.Network.Route(peerID)
+	return l.visitListedFiles(ctx, holderKey{volumeID, peerID}, func(files []*wire.FileEntry) error {
+		files = slices.DeleteFunc(files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
+		_, err := wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: files})
+		return err
+	})
+}
+
+// visitListedFiles passes each page of a peer's intact copies in a volume to visit.
+func (l *Leader) visitListedFiles(ctx context.Context, key holderKey, visit func([]*wire.FileEntry) error) error {
+	request := &wire.ListFilesRequest{VolumeId: key.volumeID}
 	for {
-		page, err := wire.ListFiles.Call(ctx, route, request)
+		page, err := wire.ListFiles.Call(ctx, l.Network.Route(key.peerID), request)
 		if err != nil {
 			return err
 		}
@@ -45,9 +54,7 @@ func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64,
 		for _, file := range slices.Concat(page.Files, page.RemovedFiles) {
 			request.AfterGeneration = max(request.AfterGeneration, file.Generation)
 		}
-		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
-		_, err = wire.Remove.Call(ctx, route, &wire.RemoveRequest{VolumeId: volumeID, Files: files})
-		if err != nil || !page.More || request.AfterGeneration == previous {
+		if err := visit(page.Files); err != nil || !page.More || request.AfterGeneration == previous {
 			return err
 		}
 	}

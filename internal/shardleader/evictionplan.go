@@ -46,7 +46,7 @@ func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, exc
 	plan := evictionPlan{}
 	for !excess.IsEmpty() {
 		files, slots := j.describeFirstFile(table, volume, excess)
-		evicted, remainingPeerID := j.selectEvictedSlots(table, slots, files.Intersect(volume.Live).IsEmpty())
+		evicted, remainingPeerID := j.selectEvictedSlots(table, slots)
 		for _, slot := range evicted {
 			key := evictionKey{slot.peer.ID, remainingPeerID}
 			plan[key] = plan[key].Union(files)
@@ -60,13 +60,9 @@ func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, exc
 func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
 	generation := files.GetMinimum()
 	// splitBy reports whether set has the generation, and keeps the files for which the answer is the same.
-	splitBy := func(set seqset.Set) bool {
-		if set.Contains(generation) {
-			files = files.Intersect(set)
-			return true
-		}
-		files = files.Subtract(set)
-		return false
+	splitBy := func(set seqset.Set) (isMember bool) {
+		files, isMember = selectEqualMembership(files, set, generation)
+		return isMember
 	}
 	splitBy(volume.Live)
 	var slots []fileSlot
@@ -89,11 +85,8 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 }
 
 // selectEvictedSlots returns the slots that one file loses, and the remaining holder whose copy justifies that.
-func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot, isPending bool) (evicted []fileSlot, remainingPeerID uint64) {
+func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot) (evicted []fileSlot, remainingPeerID uint64) {
 	listReadable := func() []fileSlot { return filterSlots(slots, func(slot fileSlot) bool { return slot.isReadable }) }
-	if len(listReadable()) == 0 && !isPending && !j.isForUpload {
-		return nil, 0
-	}
 	for len(slots) > j.slotCount {
 		candidates := filterSlots(slots, func(slot fileSlot) bool { return j.canEvict(table, slots, slot) })
 		if len(candidates) == 0 && j.isForUpload {

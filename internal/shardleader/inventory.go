@@ -53,13 +53,18 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 	}
 	previous := state.Peer
 	state.Peer = peer
+	if peer.Accepting && (!previous.Accepting || previous.BootID != peer.BootID || previous.Spec.GetQuotaBytes() != peer.Spec.GetQuotaBytes()) {
+		for _, volume := range state.volumes {
+			delete(volume.failedDestinations, peer.ID)
+		}
+	}
 	m.recordDeparture(&previous, state)
 	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID ||
 		previous.ConnectionID != peer.ConnectionID || previous.InventoryVersion != peer.InventoryVersion {
 		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
 		m.queueInventory(state)
 		m.markVolumesDirty(state)
-	} else if previous.Distrusted != peer.Distrusted || !peer.IsOnline() {
+	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(&previous) != isTooSlow(&peer) || !peer.IsOnline() {
 		m.markVolumesDirty(state)
 	}
 }
@@ -162,6 +167,9 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 		if err := l.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
 			return err
 		}
+	}
+	if err := l.reconcileDamage(ctx, peerID, volumes, listed); err != nil {
+		return err
 	}
 	removalErr := l.removeDeadCopies(ctx, peerID, listed)
 	if err := l.recordClaims(ctx, claims); err != nil || removalErr == nil {

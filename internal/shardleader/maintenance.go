@@ -38,13 +38,16 @@ type volumeState struct {
 	excess             seqset.Set
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
+	// failedDestinations is keyed by peer ID, and nil for nearly all volumes.
+	failedDestinations map[uint64]destinationFailure
 	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
 	isPurged bool
 }
 
 // volumeWork is the state of a volume that has, or may need, a task.
 type volumeWork struct {
-	cleanup, trim, purge, transfer taskSlot
+	cleanup, trim, purge, transfer, completion taskSlot
+	reconstruction                             reconstruction
 	// blockedVersion is the version of the volume for which the last trim returned errNoSurplusCopy, or 0.
 	blockedVersion uint64
 	// excessTime is when the volume's excess was noticed, or zero without one.
@@ -58,8 +61,6 @@ type volumeWork struct {
 	waitUntil time.Duration
 	// repair is the running repair, or nil.
 	repair *copyJob
-	// failedDestinations maps the holders to which repairs keep failing to the time when they may be tried again.
-	failedDestinations map[uint64]time.Time
 	// owed is the generations that were owed to some holder at owedTime.
 	owed     seqset.Set
 	owedTime time.Time
@@ -73,14 +74,18 @@ type maintenance struct {
 	volumeChanges *changeset.Set[uint64, *catalog.Volume]
 	peerChanges   *roster.Changes
 	// suspects holds the holders that failed a read.
-	suspects      *changeset.Set[holderKey, wire.CopyReport_Kind]
-	stopWatching  func()
-	events        chan func()
-	stopped       chan struct{}
-	tasks         sync.WaitGroup
-	taskCounts    [taskKindCount]int
-	abortSlot     taskSlot
-	nextRepairRun time.Time
+	suspects *changeset.Set[holderKey, wire.CopyReport_Kind]
+	// evidence, batchTimeouts and failedRechecks, which maps peer IDs to a failedRecheck, are used by tasks.
+	evidence       evidenceTable
+	batchTimeouts  batchTimeouts
+	failedRechecks sync.Map
+	stopWatching   func()
+	events         chan func()
+	stopped        chan struct{}
+	tasks          sync.WaitGroup
+	taskCounts     [taskKindCount]int
+	abortSlot      taskSlot
+	nextRepairRun  time.Time
 	// onlineCount is the number of online peers at the last call of applyChanges.
 	onlineCount int
 	// isUpgraded reports that the commands of catalog version 2 may be proposed.
@@ -158,6 +163,7 @@ func (m *maintenance) run(ctx context.Context) {
 			m.noteUpgrade()
 			m.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
 			m.queuePeriodicInventories()
+			m.evidence.deleteUnusedEntries()
 			m.startAudits(ctx)
 			m.pollReleases(ctx)
 		}
@@ -240,7 +246,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	}
 	m.totals.add(state, -1)
 	state.assessed = volume
-	state.reachable = countCopies(volume, m.getAssessedClass, classReachable)
+	state.reachable = countCopies(volume, m.getAssessedClass, classServing)
 	state.counted = countCopies(volume, m.getAssessedClass, classCounted)
 	state.excess = m.listExcess(volume)
 	m.totals.add(state, 1)
@@ -250,21 +256,19 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		if !m.getAssessedClass(holder).includes(classExpected) {
 			return ""
 		}
-		return volume.ListCopies(holder).Union(holder.Owed)
+		return volume.ListCopies(holder).Union(state.listArrivingFiles(holder))
 	})
 	lacking := expected.listBelow(int(m.Settings.Floor))
 	belowFloor := lacking
 	if !lacking.IsEmpty() {
-		belowFloor = lacking.Intersect(countCopies(volume, m.getAssessedClass, classOnline).listAtLeast(1))
+		belowFloor = lacking.Intersect(m.listReadableFiles(volume))
 	}
-	if state.work == nil {
-		if belowFloor.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() && !state.isPurged {
-			return
-		}
-		state.work = &volumeWork{}
-		m.working[state] = struct{}{}
+	reconstructible, sourcePeerIDs := m.planReconstruction(volume, lacking.Subtract(belowFloor))
+	if state.work == nil && belowFloor.IsEmpty() && reconstructible.IsEmpty() && m.listOwed(volume).IsEmpty() && m.planCleanup(state).isEmpty() && !state.isPurged {
+		return
 	}
-	work := state.work
+	work := m.getWork(state)
+	work.reconstruction.update(reconstructible, sourcePeerIDs)
 	if work.belowFloor.IsEmpty() {
 		work.belowFloorSince = -1
 	}
@@ -275,6 +279,15 @@ func (m *maintenance) assessVolume(state *volumeState) {
 			work.transfer.cancel()
 		}
 	}
+}
+
+// getWork returns a volume's work, which it creates if necessary.
+func (m *maintenance) getWork(state *volumeState) *volumeWork {
+	if state.work == nil {
+		state.work = &volumeWork{}
+		m.working[state] = struct{}{}
+	}
+	return state.work
 }
 
 func (m *maintenance) addLoad(volume *catalog.Volume, sign int64) {
@@ -304,12 +317,20 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			isIdle = false
 			m.startCompletion(ctx, state, owed)
 		}
+		if !work.reconstruction.files.IsEmpty() {
+			isIdle = false
+			m.startReconstruction(ctx, state)
+		}
 		if !work.belowFloor.IsEmpty() {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
 			m.startDistrustedEviction(ctx, state)
 		}
-		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() && !work.transfer.isRunning() {
+		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
+			!work.transfer.isRunning() && !work.completion.isRunning() {
+			maps.DeleteFunc(state.failedDestinations, func(_ uint64, failure destinationFailure) bool {
+				return failure.isPersistent() && time.Since(failure.retryTime) > destinationRetryDelay<<maxDestinationRetryDoubles
+			})
 			state.work = nil
 			delete(m.working, state)
 			if state.isPurged {

@@ -26,6 +26,9 @@ type generationKey struct{ volumeID, generation uint64 }
 // mockPack is one volume on a mock peer's disk, with the fences of the peer protocol.
 type mockPack struct {
 	files, removed seqset.Set
+	// marked is the files that the peer takes for damaged, and badChunks has the index of the bad chunk of those that are.
+	marked    seqset.Set
+	badChunks map[uint64]int
 	// staged is keyed by placement.
 	staged map[uint32]seqset.Set
 	// placement is the highest one that has written or activated since the last drop.
@@ -35,7 +38,9 @@ type mockPack struct {
 }
 
 func newMockPack() *mockPack {
-	return &mockPack{staged: map[uint32]seqset.Set{}, writerPlacements: map[uint64]uint32{}, evictedPlacements: map[uint64]uint32{}}
+	return &mockPack{
+		badChunks: map[uint64]int{}, staged: map[uint32]seqset.Set{}, writerPlacements: map[uint64]uint32{}, evictedPlacements: map[uint64]uint32{},
+	}
 }
 
 func (p *mockPack) isFenced(placement uint32, generation uint64) bool {
@@ -50,6 +55,8 @@ func (p *mockPack) writeFile(placement uint32, generation uint64, fileGeneration
 	}
 	p.removeGenerations(fileGenerations.Intersect(seqset.Range(0, generation)))
 	p.files, p.placement = p.files.Union(seqset.Of(generation)), max(p.placement, placement)
+	p.marked = p.marked.Subtract(seqset.Of(generation))
+	delete(p.badChunks, generation)
 	p.writerPlacements[generation] = max(p.writerPlacements[generation], placement)
 	return true
 }
@@ -97,6 +104,15 @@ type mockPeer struct {
 	readCode                     link.Code
 	claims                       map[uint64]seqset.Set
 	refusesOrders, refusesWrites bool
+	// isFull refuses writes for lack of space. The peer reports that it accepts unless isNotAccepting is set.
+	isFull, isNotAccepting bool
+	// isFirstRelease makes the peer answer like one of release 1, which neither lists damaged copies nor keeps them at a drop.
+	isFirstRelease bool
+	// answersProofs is off by default, because most tests have files that are too large to be proved part by part.
+	answersProofs bool
+	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
+	uplink      int64
+	hidesUplink bool
 	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and obeys orders.
 	hidesCopies bool
 	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
@@ -120,7 +136,22 @@ func (p *mockPeer) listGenerations(volumeID uint64) seqset.Set {
 	if p.hidesCopies {
 		return p.claims[volumeID]
 	}
-	return p.getPack(volumeID).files.Union(p.claims[volumeID])
+	return p.getPack(volumeID).files.Subtract(p.getPack(volumeID).marked).Union(p.claims[volumeID])
+}
+
+func (p *mockPeer) getReportedUplink() int64 {
+	if p.hidesUplink {
+		return 0
+	}
+	return p.uplink
+}
+
+// listDamaged returns the generations of a volume that the peer reports as damaged.
+func (p *mockPeer) listDamaged(volumeID uint64) seqset.Set {
+	if p.hidesCopies || p.isFirstRelease {
+		return ""
+	}
+	return p.getPack(volumeID).files.Intersect(p.getPack(volumeID).marked)
 }
 
 // diskObserver is called with mockNetwork.mutex held.
@@ -157,6 +188,8 @@ type mockNetwork struct {
 	copiedBytes, verifiedBytes int64
 	// onDrop is called with the mutex held before a volume is dropped.
 	onDrop func(peer *mockPeer, volumeID uint64)
+	// onRemove is called with the mutex held before files are removed. Its error fails the order.
+	onRemove func(peer *mockPeer) error
 	// onCopy is called with the mutex held after a disk has gained a copy.
 	onCopy func(peer *mockPeer, file *simulatedFile)
 }
@@ -196,7 +229,7 @@ func (n *mockNetwork) listFileGenerations(volumeID, generation uint64) seqset.Se
 func (n *mockNetwork) appendFile(peerID, volumeID uint64, placement uint32, generation uint64, isStaged bool) bool {
 	peer := n.peers[peerID-1]
 	switch pack := peer.getPack(volumeID); {
-	case !peer.isOnline || peer.refusesWrites || pack.isFenced(placement, generation):
+	case !peer.isOnline || peer.refusesWrites || peer.isFull || pack.isFenced(placement, generation):
 		return false
 	case isStaged:
 		pack.staged[placement] = pack.staged[placement].Union(seqset.Of(generation))
@@ -243,11 +276,27 @@ func (n *mockNetwork) readCopy(peerID, volumeID, generation uint64) (isRead bool
 		damage.Kind = wire.CopyReport_KIND_CORRUPT
 	case peer.readCode != link.CodeNotFound && !peer.hidesCopies:
 		for stored := range peer.getPack(volumeID).files.Intersect(n.listFileGenerations(volumeID, generation)).All() {
+			if _, isBad := peer.getPack(volumeID).badChunks[stored]; isBad {
+				damage.Kind = wire.CopyReport_KIND_CORRUPT
+				return false, damage
+			}
 			n.observer.observeRead(peer, generationKey{volumeID, stored})
 			return true, nil
 		}
 	}
 	return false, damage
+}
+
+// canCombineChunks reports whether two of the peers have a generation with different bad chunks.
+func (n *mockNetwork) canCombineChunks(peerIDs []uint64, volumeID, generation uint64) bool {
+	indexes := map[int]bool{}
+	for _, peerID := range peerIDs {
+		peer := n.peers[peerID-1]
+		if index, isBad := peer.getPack(volumeID).badChunks[generation]; isBad && peer.isOnline && peer.getPack(volumeID).files.Contains(generation) {
+			indexes[index] = true
+		}
+	}
+	return len(indexes) > 1
 }
 
 func (n *mockNetwork) withLock(visit func()) {
@@ -294,7 +343,10 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 	case peer.isOnline:
 		return presence.Online, &wire.PeerPresence{
 			PeerId: peerID, Online: true, BootId: 1, ConnectionId: peer.connectionID, Spec: peer.spec,
-			Health: &wire.PeerHealth{Serving: true, Accepting: peer.onReleasePoll == nil, Releasing: peer.onReleasePoll != nil, InventoryVersion: peer.inventoryVersion},
+			Health: &wire.PeerHealth{
+				Serving: true, Accepting: peer.onReleasePoll == nil && !peer.isNotAccepting, Releasing: peer.onReleasePoll != nil,
+				InventoryVersion: peer.inventoryVersion, MeasuredUplinkBytesPerSecond: peer.getReportedUplink(),
+			},
 		}
 	}
 	return presence.Offline, nil
@@ -362,7 +414,28 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
 	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return nil, nil })
-	wire.Read.Handle(mux, func(context.Context, *wire.ReadRequest) (*wire.ReadResponse, error) { return nil, nil })
+	wire.Read.Handle(mux, func(_ context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+		if peer.hidesCopies || peer.getPack(request.VolumeId).files.Intersect(n.fileGenerations[string(request.FileId)][request.VolumeId]).IsEmpty() {
+			return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
+		}
+		return nil, nil
+	})
+	if !peer.isFirstRelease {
+		wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
+			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId))}, nil
+		})
+	}
+	if peer.answersProofs {
+		wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
+			pack, generation := peer.getPack(request.VolumeId), request.File.Generation
+			if !pack.files.Contains(generation) {
+				return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
+			}
+			index, isBad := pack.badChunks[generation]
+			isBad = isBad && int64(index)*crypt.SealedChunkSize/wire.PartSize == request.Offset/wire.PartSize
+			return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
+		})
+	}
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 		response := &wire.InventoryResponse{}
 		for volumeID := range peer.claims {
@@ -386,6 +459,11 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(peer.getPack(request.VolumeId).removed.Subtract(listed))}, nil
 	})
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
+		if n.onRemove != nil && len(request.Files) > 0 {
+			if err := n.onRemove(peer); err != nil {
+				return nil, err
+			}
+		}
 		var surplusPlacement uint32
 		if request.Surplus {
 			surplusPlacement = request.Placement
@@ -416,7 +494,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		if n.onDrop != nil {
 			n.onDrop(peer, request.VolumeId)
 		}
-		expectedAbsent := seqset.Set(request.ExpectedAbsent).Intersect(peer.listGenerations(request.VolumeId))
+		expectedAbsent := seqset.Set(request.ExpectedAbsent).Intersect(peer.listGenerations(request.VolumeId).Union(peer.listDamaged(request.VolumeId)))
 		return &wire.Empty{}, peer.getPack(request.VolumeId).dropPlacement(request.Placement, expectedAbsent)
 	})
 	return mux
@@ -442,10 +520,18 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 	if n.blockIf(ctx, request.SourcePeerIds[0], func(peer *mockPeer) bool { return peer.blocksCopies }) {
 		return nil, ctx.Err()
 	}
+	duration := mockBatchTime
+	n.withLock(func() {
+		for _, file := range request.Files {
+			if uplink := n.peers[request.SourcePeerIds[0]-1].uplink; uplink > 0 && !request.SamplesChunk {
+				duration += time.Duration(file.SealedSize) * time.Second / time.Duration(uplink)
+			}
+		}
+	})
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(mockBatchTime):
+	case <-time.After(duration):
 	}
 	response := &wire.CopyFilesResponse{}
 	var reports []*wire.CopyReport
@@ -458,7 +544,7 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 				reports = append(reports, damage)
 			}
 			return isRead
-		})
+		}) || n.canCombineChunks(request.SourcePeerIds, request.VolumeId, file.Generation)
 		switch destinationID := request.DestinationPeerId; {
 		case isRead && destinationID == 0 && request.SamplesChunk:
 			n.verifiedBytes += min(file.SealedSize, crypt.SealedChunkSize)
@@ -468,14 +554,19 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 			n.copiedBytes += file.SealedSize
 		default:
 			response.Failure = "a source or the destination failed"
+			if isRead {
+				response.TransferredBytes += file.SealedSize
+				response.IsDestinationFull = n.peers[destinationID-1].isOnline && n.peers[destinationID-1].isFull
+			}
 			continue
 		}
 		response.TransferredBytes += file.SealedSize
 		copied = append(copied, file.Generation)
 	}
+	reportCopies := n.reportCopies
 	n.mutex.Unlock()
 	if len(reports) > 0 {
-		n.reportCopies(reports)
+		reportCopies(reports)
 	}
 	response.Generations = []byte(seqset.Of(copied...))
 	return response, nil

@@ -133,18 +133,10 @@ func (m *maintenance) startReleaseStep(ctx context.Context, state *volumeState, 
 		progress.blocker = err
 		return
 	}
-	if step.isCopy && state.work == nil {
-		state.work = &volumeWork{}
-		m.working[state] = struct{}{}
-	}
-	if step.isCopy && state.work.transfer.isRunning() {
-		return
-	}
-	peer, release, work := m.peers[holder.PeerID], m.releases[holder.PeerID], state.work
-	isStarted := m.startTask(ctx, taskRelease, &progress.task, step.run, func(err error) {
+	peer, release := m.peers[holder.PeerID], m.releases[holder.PeerID]
+	finish := func(err error) {
 		release.taskCount--
-		if progress.blocker = err; step.isCopy {
-			work.transfer.cancel = nil
+		if progress.blocker = err; step.job != nil {
 			// The next step must not repeat the copy because its record is missing.
 			progress.task.retryTime = time.Now().Add(max(minRetryDelay, time.Until(progress.task.retryTime)))
 			if link.GetCode(err) == link.CodeFull {
@@ -155,13 +147,9 @@ func (m *maintenance) startReleaseStep(ctx context.Context, state *volumeState, 
 			step.finish(err)
 		}
 		m.advanceReleases(ctx, peer, release)
-	})
-	if !isStarted {
-		return
 	}
-	release.taskCount++
-	if step.isCopy {
-		// A volume has one transfer at a time, and cleanup fences a staged holder unless this slot is running.
-		work.transfer.cancel = progress.task.cancel
+	if step.job != nil && m.startTransfer(ctx, taskRelease, state, &progress.task, step.job, step.run, finish) ||
+		step.job == nil && m.startTask(ctx, taskRelease, &progress.task, step.run, finish) {
+		release.taskCount++
 	}
 }

@@ -12,8 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -23,7 +21,8 @@ import (
 type releaseStep struct {
 	run    func(context.Context) error
 	finish func(error)
-	isCopy bool
+	// job is the transfer that run makes, or nil.
+	job *copyJob
 }
 
 // verification is the files that one boot of a holder returned intact since startTime.
@@ -65,19 +64,20 @@ func (r *redundancy) listUseful(group int32) seqset.Set {
 	return r.copies.listBelow(r.floor).Subtract(unspread).Union(unspread.Subtract(r.copiesByGroup[group]))
 }
 
-// remainingHolder is an active holder that is not releasing the volume.
+// remainingHolder is an active holder that stays, or leaves later.
 type remainingHolder struct {
 	*catalog.Holder
 	peer  *peerState
 	group int32
 }
 
-// listRemainingHolders returns the holders that are presumed reachable, in random order.
-func (m *maintenance) listRemainingHolders(volume *catalog.Volume) (holders []remainingHolder) {
+// listRemainingHolders returns the holders that are presumed reachable, in random order. Those that release
+// the volume are omitted unless includesLeaving is set.
+func (m *maintenance) listRemainingHolders(volume *catalog.Volume, includesLeaving bool) (holders []remainingHolder) {
 	m.Roster.Read(func(table *roster.Table) {
 		for _, index := range m.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
-			if peer := m.peers[holder.PeerID]; m.getAssessedClass(holder).includes(classWritable|classPresumed) && !m.isReleasing(peer, volume.ID) {
+			if peer := m.peers[holder.PeerID]; m.getAssessedClass(holder).includes(classWritable|classPresumed) && (includesLeaving || !m.isReleasing(peer, volume.ID)) {
 				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
 			}
 		}
@@ -85,13 +85,31 @@ func (m *maintenance) listRemainingHolders(volume *catalog.Volume) (holders []re
 	return holders
 }
 
-// planReleaseStep returns the drop if the remaining holders are verified, else their verification if they suffice on
-// record, else a copy. The error says why no step is possible now.
+// planReleaseStep returns the next step, or an error that says why none is possible now.
 func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
-	volume, floor := state.volume, int(m.Settings.Floor)
+	volume := state.volume
 	if !volume.Pending.IsEmpty() {
 		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
 	}
+	step, err := m.planStepWithHolders(state, leaving, progress, m.listRemainingHolders(volume, false))
+	if err != nil {
+		return step, cmp.Or(state.findDestinationError(), err)
+	}
+	if step.job == nil || step.job.destination.State != catalog.HolderStaged || !step.job.files.Intersect(m.listFilesWithFreeSlot(volume)).IsEmpty() {
+		return step, nil
+	}
+	// Leaving holders may have the slots that their replacements need. They then go one at a time: beginDrop lets only one of
+	// two holders rely on the other.
+	others := slices.DeleteFunc(m.listRemainingHolders(volume, true), func(holder remainingHolder) bool { return holder.PeerID == leaving.PeerID })
+	if alternative, err := m.planStepWithHolders(state, leaving, progress, others); err == nil && alternative.job == nil {
+		return alternative, nil
+	}
+	return step, state.findDestinationError()
+}
+
+// planStepWithHolders returns the drop if holders are verified, else their verification if they suffice on record, else a copy.
+func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
+	volume, floor := state.volume, int(m.Settings.Floor)
 	// Bytes that failed verification may still be the best that is left of a file.
 	files := volume.ListCopies(leaving).Union(leaving.Corrupt)
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
@@ -99,10 +117,9 @@ func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holde
 		holder := volume.FindPlacement(placement)
 		return holder == nil || m.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
 	})
-	holders := m.listRemainingHolders(volume)
 	for _, holder := range holders {
 		copies := volume.ListCopies(holder.Holder)
-		expected.add(holder.group, copies.Union(holder.Owed))
+		expected.add(holder.group, copies.Union(state.listArrivingFiles(holder.Holder)))
 		if holder.peer.IsOnline() {
 			reachable.add(holder.group, copies)
 			verified.add(holder.group, copies.Intersect(progress.verified[holder.Placement].files))
@@ -112,7 +129,7 @@ func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holde
 	case verified.isSufficient():
 		return m.planDrop(volume, leaving), nil
 	case reachable.isSufficient():
-		return m.planVerification(volume, holders, verified, progress), nil
+		return m.planVerification(volume, leaving, holders, verified, progress), nil
 	case expected.isSufficient():
 		return releaseStep{}, fmt.Errorf("other holders of volume %016x are reconnecting or still receiving it", volume.ID)
 	}
@@ -122,20 +139,14 @@ func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holde
 func (m *maintenance) planDrop(volume *catalog.Volume, leaving *catalog.Holder) releaseStep {
 	release := m.releases[leaving.PeerID]
 	return releaseStep{
-		run: func(ctx context.Context) error {
-			if !m.closeIdleVolume(volume) {
-				return fmt.Errorf("an upload may be writing to volume %016x", volume.ID)
-			}
-			// The command carries the volume's version, so two holders cannot each rely on the other.
-			return m.changeHolder(ctx, volume, leaving.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
-		},
+		run:    func(ctx context.Context) error { return m.beginDrop(ctx, volume, leaving) },
 		finish: func(error) { release.dropTime = time.Now() },
 	}
 }
 
 // planVerification reads back only as many copies as are needed in addition to the verified ones, from the
 // holders with the fastest uplinks.
-func (m *maintenance) planVerification(volume *catalog.Volume, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
+func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.Holder, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
 	// After a failure the order stays random, so that a holder that reports a fast uplink cannot block the release.
 	if progress.blocker == nil {
 		getUplink := func(holder remainingHolder) int64 {
@@ -170,6 +181,7 @@ func (m *maintenance) planVerification(volume *catalog.Volume, holders []remaini
 				result := cmp.Or(progress.verified[placement], verification{bootID: bootIDs[placement], startTime: time.Now()})
 				result.files = result.files.Union(job.copied)
 				progress.verified[placement] = result
+				m.noteRemainingCopies(makeHolderKey(volume, leaving), job.sourcePeerIDs[0], job.copied)
 			}
 		},
 	}
@@ -177,35 +189,12 @@ func (m *maintenance) planVerification(volume *catalog.Volume, holders []remaini
 
 // planCopy repairs the files that would lack copies or groups, on a remaining holder if possible and else on a new one.
 func (m *maintenance) planCopy(state *volumeState, holders []remainingHolder, expected *redundancy) (releaseStep, error) {
-	volume, readable := state.volume, state.reachable.listAtLeast(1)
-	job := &copyJob{volumeID: volume.ID}
-	var indexes []policy.PeerIndex
-	for _, holder := range holders {
-		indexes = append(indexes, holder.peer.Index)
-		files := expected.listUseful(holder.group).Intersect(readable).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(holder.Owed)
-		if holder.peer.IsOnline() && holder.peer.Accepting && files.Count() > job.files.Count() {
-			job.files, job.destination = files, *holder.Holder
-		}
-	}
-	if job.files.IsEmpty() {
-		m.plan(func(table *roster.Table) {
-			listFiles := func(index policy.PeerIndex) seqset.Set {
-				return expected.listUseful(table.Population.GetFactors(index).Group).Intersect(readable)
-			}
-			index, isFound := m.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
-				peerID := table.Peers[index].ID
-				hasReleased := m.releases[peerID] != nil && time.Since(m.releases[peerID].dropTime) < releaseRetention
-				return !hasReleased && volume.FindPeer(peerID) == nil && !listFiles(index).IsEmpty()
-			})
-			if isFound {
-				job.files, job.destination = listFiles(index), catalog.Holder{PeerID: table.Peers[index].ID, State: catalog.HolderStaged}
-			}
-		})
-	}
-	if job.files.IsEmpty() {
+	volume, readable := state.volume, m.listReadableFiles(state.volume)
+	job := m.planTransfer(state, holders, func(group int32) seqset.Set { return expected.listUseful(group).Intersect(readable) })
+	if job == nil {
 		return releaseStep{}, fmt.Errorf("volume %016x needs %d copies in %d churn groups on other peers, and no suitable peer is online",
 			volume.ID, expected.floor, wire.AcknowledgementGroups)
 	}
 	job.sourcePeerIDs = m.listSources(volume, job.files, job.destination.PeerID)
-	return releaseStep{run: func(ctx context.Context) error { return m.repair(ctx, job) }, isCopy: true}, nil
+	return releaseStep{run: func(ctx context.Context) error { return m.repair(ctx, job) }, job: job}, nil
 }

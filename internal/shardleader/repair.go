@@ -16,83 +16,32 @@ import (
 )
 
 const (
-	// The gateway delivers initial copies from the upload's body. The leader leaves it completionDelay, plus the time
-	// for the volume's bytes at gatewayWriteRate bytes per second, before it uses peers' uplinks for them.
-	completionDelay  = 2 * time.Second
-	gatewayWriteRate = 2 << 20
-	// maxCompletionFailures is the number of failed attempts after which initial copies are given up, so that
-	// repair stops counting on them.
-	maxCompletionFailures = 3
-	// A holder to which a repair failed twice in a row is not a destination for destinationRetryDelay.
-	destinationRetryDelay = 30 * time.Second
 	// repairPlanningShare bounds the planner's share of real time to one in this many parts.
 	repairPlanningShare = 10
+	// maxRepairClasses bounds the sets of files with equal holders that one volume presents to the policy at a time.
+	maxRepairClasses = 8
 )
 
-// listOwed returns the initial copies that online holders still wait for.
-func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
-	for index := range volume.Holders {
-		if holder := &volume.Holders[index]; !holder.Owed.IsEmpty() && m.peers[holder.PeerID].IsOnline() {
-			owed = owed.Union(holder.Owed)
-		}
-	}
-	return owed
+// listSources returns the online holders that have some of the files.
+func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) []uint64 {
+	return m.orderSources(volume, m.getAssessedClass, files, destinationID)
 }
 
-// listSources returns the online holders that have some of the files, in random order. Distrusted ones come last,
-// because a source that never answers blocks the sources after it.
-func (m *maintenance) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) (peerIDs []uint64) {
-	var distrustedIDs []uint64
-	for _, index := range m.random.Perm(len(volume.Holders)) {
+// orderSources returns the online holders other than excludedID that have some of the files, in random order. Distrusted
+// and slow ones come last, because a source that never answers blocks the sources after it.
+func (l *Leader) orderSources(volume *catalog.Volume, getClass classifier, files seqset.Set, excludedID uint64) (peerIDs []uint64) {
+	var lastIDs []uint64
+	for _, index := range l.random.Perm(len(volume.Holders)) {
 		holder := &volume.Holders[index]
-		switch class := m.getAssessedClass(holder); {
-		case holder.PeerID == destinationID || !class.includes(classOnline) || volume.ListCopies(holder).Intersect(files).IsEmpty():
-		case !class.includes(classTrusted):
-			distrustedIDs = append(distrustedIDs, holder.PeerID)
+		switch class := getClass(holder); {
+		case holder.PeerID == excludedID || !class.includes(classOnline) || volume.ListCopies(holder).Intersect(files).IsEmpty():
+		case !class.includes(classServing):
+			lastIDs = append(lastIDs, holder.PeerID)
 		default:
 			peerIDs = append(peerIDs, holder.PeerID)
 		}
 	}
-	return append(peerIDs, distrustedIDs...)
-}
-
-// startCompletion delivers the initial copies that have been owed for longer than a gateway needs.
-func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
-	volume, work := state.volume, state.work
-	// A file without a source must not keep later files waiting.
-	if owed = owed.Intersect(state.reachable.listAtLeast(1)); work.owed.Intersect(owed).IsEmpty() {
-		work.owed, work.owedTime = owed, time.Now()
-	}
-	delay := completionDelay + time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second
-	if !work.transfer.isReady() || time.Since(work.owedTime) < delay || m.isAtTaskLimit(taskCompletion) {
-		return
-	}
-	for _, index := range m.random.Perm(len(volume.Holders)) {
-		holder := volume.Holders[index]
-		files := holder.Owed.Intersect(work.owed).Intersect(owed)
-		if files.IsEmpty() || !m.peers[holder.PeerID].IsOnline() {
-			continue
-		}
-		job := &copyJob{volumeID: volume.ID, files: files, sourcePeerIDs: m.listSources(volume, files, holder.PeerID), destination: holder}
-		isLastAttempt := work.transfer.failureCount+1 >= maxCompletionFailures
-		m.startTask(ctx, taskCompletion, &work.transfer, func(ctx context.Context) error {
-			err := m.runCopyJob(ctx, job)
-			update := job.describeProgress()
-			if err != nil && isLastAttempt {
-				update.Cancelled = []byte(files)
-			}
-			m.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}, CompletionBytes: job.transferredBytes})
-			return err
-		}, func(err error) { m.inventoryAfterFailure(job, err) })
-		return
-	}
-}
-
-// inventoryAfterFailure finds the copies that a job wrote although their confirmation was lost.
-func (m *maintenance) inventoryAfterFailure(job *copyJob, err error) {
-	if err != nil && job.transferredBytes > 0 {
-		m.queueInventory(m.getPeer(job.destination.PeerID))
-	}
+	return append(peerIDs, lastIDs...)
 }
 
 // startRepairs asks the policy which of the volumes below floor to copy now.
@@ -108,7 +57,7 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 				state.work.belowFloorSince = table.Now
 			}
 			if table.Now >= state.work.waitUntil && m.growingVolumes[state.volume.ID] == 0 {
-				volumes = append(volumes, m.describeVolume(state))
+				volumes = append(volumes, m.describeVolume(state)...)
 			}
 		}
 		for _, transfer := range m.planner.PlanRepairs(volumes) {
@@ -116,8 +65,10 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 				m.planner.FinishTransfer(transfer)
 			}
 		}
-		for _, volume := range volumes {
-			m.volumes[volume.ID].work.waitUntil = volume.WaitUntil
+		for index, volume := range volumes {
+			if work := m.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
+				work.waitUntil = volume.WaitUntil
+			}
 		}
 	})
 	m.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))
@@ -145,48 +96,81 @@ func (m *maintenance) listReceivableFiles(volume *catalog.Volume, holder *catalo
 	return files
 }
 
-func (w *volumeWork) isFailedDestination(peerID uint64) bool {
-	return time.Now().Before(w.failedDestinations[peerID])
-}
-
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.
 func (m *maintenance) listRepairableFiles(state *volumeState) seqset.Set {
 	files := m.listFilesWithFreeSlot(state.volume)
 	for index := 0; index < len(state.volume.Holders) && files != state.volume.Live; index++ {
 		holder := &state.volume.Holders[index]
-		if m.getAssessedClass(holder).includes(classReachable) && m.peers[holder.PeerID].Accepting && !state.work.isFailedDestination(holder.PeerID) {
+		if m.getAssessedClass(holder).includes(classReachable) && m.peers[holder.PeerID].Accepting && !state.isFailedDestination(holder.PeerID) {
 			files = files.Union(m.listReceivableFiles(state.volume, holder))
 		}
 	}
 	return files.Intersect(state.work.belowFloor)
 }
 
-// describeVolume presents a volume to the policy as its least-replicated file. Files without a destination come last,
-// so that they do not keep the others from being repaired.
-func (m *maintenance) describeVolume(state *volumeState) policy.Volume {
+// describeVolume presents a volume to the policy once for each set of files that have the same holders, so that one
+// which has to wait does not keep the others from being repaired. The first is that of the least-replicated file that
+// has a destination.
+func (m *maintenance) describeVolume(state *volumeState) (descriptions []policy.Volume) {
 	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
+	var generation uint64
+	for count := 1; generation == 0; count++ {
+		generation = state.reachable.listBelow(count).Intersect(files).GetMinimum()
+	}
+	for {
+		descriptions = append(descriptions, m.describeFile(state, generation))
+		equal := files
+		for index := range volume.Holders {
+			holder := &volume.Holders[index]
+			for _, set := range [...]seqset.Set{holder.Missing, holder.Unreserved, holder.Unremoved} {
+				equal, _ = selectEqualMembership(equal, set, generation)
+			}
+		}
+		if files = files.Subtract(equal); files.IsEmpty() || len(descriptions) == maxRepairClasses {
+			return descriptions
+		}
+		generation = m.sampleFiles(files, 1).GetMinimum()
+	}
+}
+
+// selectEqualMembership returns those of files that are members of set if generation is one, and otherwise the others.
+func selectEqualMembership(files, set seqset.Set, generation uint64) (equal seqset.Set, isMember bool) {
+	if set.Contains(generation) {
+		return files.Intersect(set), true
+	}
+	return files.Subtract(set), false
+}
+
+// describeFile presents a volume to the policy as one of its files.
+func (m *maintenance) describeFile(state *volumeState, generation uint64) policy.Volume {
+	volume := state.volume
 	result := policy.Volume{
 		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
 		Bytes: estimateBytes(volume, state.work.belowFloor),
 	}
-	var weakest uint64
-	for count := 1; weakest == 0; count++ {
-		weakest = state.reachable.listBelow(count).Intersect(files).GetMinimum()
+	// The policy counts every holder that it is given. Without a copy that counts toward floor, it gets one that does not, as the source.
+	var sourceID uint64
+	if !state.reachable.listAtLeast(1).Contains(generation) {
+		sourceID = m.listSources(volume, seqset.Of(generation), 0)[0]
 	}
-	hasDependableCopy := state.reachable.listAtLeast(1).Contains(weakest)
 	for _, holder := range volume.Holders {
-		peer := m.peers[holder.PeerID]
-		if holder.HasFile(weakest) && (m.getAssessedClass(&holder).includes(classTrusted) || !hasDependableCopy) {
+		peer, class := m.peers[holder.PeerID], m.getAssessedClass(&holder)
+		if holder.HasFile(generation) && (class.includes(classTrusted|classTimely) || holder.PeerID == sourceID) {
 			result.Holders = append(result.Holders, peer.Index)
 			continue
 		}
-		if volume.ListSlots(&holder).Contains(weakest) {
+		if volume.ListSlots(&holder).Contains(generation) {
 			result.PartialHolders = append(result.PartialHolders, peer.Index)
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		if state.work.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(weakest) {
+		if state.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
+		}
+	}
+	for peerID := range state.failedDestinations {
+		if peer := m.peers[peerID]; peer != nil && volume.FindPeer(peerID) == nil && state.isFailedDestination(peerID) {
+			result.OtherHolders, result.UnwritableHolders = append(result.OtherHolders, peer.Index), append(result.UnwritableHolders, peer.Index)
 		}
 	}
 	return result
@@ -198,23 +182,15 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	volume, work := state.volume, state.work
 	job := &copyJob{volumeID: volume.ID, files: work.belowFloor, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
 	if holder := volume.FindPeer(destinationID); holder != nil {
-		// The running cleanup may be dropping a holder that has no copies on record.
-		if !holder.IsWritable() || work.cleanup.isRunning() && holder.Missing == volume.Live {
-			return false
-		}
 		job.files, job.destination = job.files.Intersect(m.listReceivableFiles(volume, holder)), *holder
+	}
+	if job.files.IsEmpty() {
+		return false
 	}
 	others := slices.DeleteFunc(m.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
-	isStarted := m.startTask(ctx, taskRepair, &work.transfer, func(ctx context.Context) error { return m.repair(ctx, job) }, func(err error) {
-		m.inventoryAfterFailure(job, err)
+	isStarted := m.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return m.repair(ctx, job) }, func(error) {
 		work.repair = nil
-		if work.transfer.failureCount >= 2 && job.destination.State != catalog.HolderStaged {
-			if work.failedDestinations == nil {
-				work.failedDestinations = map[uint64]time.Time{}
-			}
-			work.failedDestinations[destinationID] = work.transfer.retryTime.Add(destinationRetryDelay)
-		}
 		m.plan(func(*roster.Table) { m.planner.FinishTransfer(transfer) })
 	})
 	if isStarted {
@@ -223,10 +199,19 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	return isStarted
 }
 
-// repair runs a job. For a new holder the order is: reserve the slot, stage the files, commit the activation, activate
-// them on the peer, record them. A crash before the activation is committed leaves a staged holder, which is fenced.
-// A crash after it leaves an active holder without files on record, which its inventory completes or which is dropped.
-func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
+// repair runs a job, and records its copies as a repair.
+func (l *Leader) repair(ctx context.Context, job *copyJob) error {
+	err := l.writeCopies(ctx, job)
+	if job.transferredBytes > 0 || !job.copied.IsEmpty() {
+		l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
+	}
+	return err
+}
+
+// writeCopies runs a job, whose copies the caller records. For a new holder the order is: reserve the slot, stage the files,
+// commit the activation, activate them on the peer. A crash before the activation is committed leaves a staged holder, which is
+// fenced. A crash after it leaves an active holder without files on record, which its inventory completes or which is dropped.
+func (l *Leader) writeCopies(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
 	if isStaged || !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
 		if job.destination.Placement, err = l.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged); err != nil {
@@ -239,7 +224,6 @@ func (l *Leader) repair(ctx context.Context, job *copyJob) (err error) {
 			job.copied, err = "", activationErr
 		}
 	}
-	l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
 	return err
 }
 

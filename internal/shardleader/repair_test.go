@@ -72,3 +72,17 @@ func TestRunningRepairOmitsFilesThatAreBackAtFloor(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairFromSlowSourceFinishes(t *testing.T) {
+	for name, isReported := range map[string]bool{"slow uplink": true, "busy uplink": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{6, 6, 3, 4}, func(s *simulation) {
+				file := s.uploadFiles(1, 120_000)[0]
+				holders := s.listDiskCopies(file)
+				s.editPeers(func(peer *mockPeer) { peer.uplink, peer.hidesUplink = 1000, !isReported }, holders[0])
+				s.setOnline(false, holders[1:]...)
+				s.waitForCondition("a second copy is readable", 5*time.Minute, func() bool { return len(s.listReadableCopies(file)) > 1 })
+			})
+		})
+	}
+}

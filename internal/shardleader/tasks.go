@@ -31,15 +31,18 @@ const (
 	taskAbort
 	taskRelease
 	taskReleasePoll
+	taskReconstruction
 	taskKindCount
 )
 
 var (
 	taskLimits = [taskKindCount]int{
 		taskOrder: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
-		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64,
+		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64, taskReconstruction: 16,
 	}
-	taskNames = [taskKindCount]string{"order", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll"}
+	taskNames = [taskKindCount]string{
+		"order", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll", "reconstruction",
+	}
 )
 
 // taskSlot lets one task run at a time, and delays the next one after failures.

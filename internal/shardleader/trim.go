@@ -42,11 +42,14 @@ type trimJob struct {
 	unresponsivePeerIDs []uint64
 	// verified and unreadable are the files that each peer returned to this job, and failed to return.
 	verified, unreadable map[uint64]seqset.Set
+	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
+	compared, identical, empty evictionPlan
 }
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
 func (j *trimJob) run(ctx context.Context) error {
 	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
+	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
 	for range maxTrimSteps {
 		if err := j.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
 			return err
@@ -82,7 +85,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return errNoSurplusCopy
 	case !j.HasCatalogVersion(wire.CatalogVersion2):
 		return errUpgradeNeeded
-	case !j.probeHolders(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
+	case !j.probeHolders(ctx, volume, plan) || !j.compareCopies(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
@@ -169,7 +172,7 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 		jobs[peerID].files = jobs[peerID].files.Union(files)
 	}
 	for key, files := range plan {
-		addRead(key.remainingPeerID, files)
+		addRead(key.remainingPeerID, j.listUnprovenFiles(volume, key, files))
 	}
 	for peerID, files := range j.listSuspectCopies(volume, plan) {
 		addRead(peerID, files)
@@ -191,6 +194,12 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 	return len(jobs) == 0
 }
 
+// listUnprovenFiles returns those of an eviction's files whose remaining copy must be read back.
+func (j *trimJob) listUnprovenFiles(volume *catalog.Volume, key evictionKey, files seqset.Set) seqset.Set {
+	holder := volume.FindPeer(key.peerID)
+	return files.Subtract(j.identical[key]).Subtract(j.empty[key].Intersect(holder.Missing).Subtract(holder.Corrupt))
+}
+
 func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, plan evictionPlan) error {
 	batch := &catalogpb.CommandBatch{}
 	for key, files := range plan {
@@ -200,6 +209,9 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, key.peerID)
 				return ctx.Err()
 			}
+		}
+		if key.remainingPeerID != 0 {
+			j.noteRemainingCopies(holderKey{volume.ID, key.peerID}, key.remainingPeerID, files.Intersect(j.verified[key.remainingPeerID].Union(j.identical[key])))
 		}
 		batch.Commands = append(batch.Commands, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: &catalogpb.EvictCopies{
 			VolumeId: volume.ID, Placement: volume.FindPeer(key.peerID).Placement, Generations: []byte(files), SlotCount: uint32(j.slotCount),

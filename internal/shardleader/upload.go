@@ -122,13 +122,18 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	}
 	var factors []policy.Factors
 	commit := &catalogpb.CommitUpload{FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference}
-	var onlinePlacements, offlinePlacements []uint32
+	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
 	l.plan(func(table *roster.Table) {
 		l.releaseVolume(volume.ID, request.FileId)
 		for _, holder := range volume.Holders {
 			peer := table.Find(holder.PeerID)
 			switch class := classifyHolder(&holder, peer); {
-			case !volume.CanConfirm(&holder, request.Generation) || peer.Index < 0:
+			case peer.Index < 0:
+			case !volume.CanConfirm(&holder, request.Generation):
+				// Such a copy is delivered once a slot is free, as after the removal of an earlier generation.
+				if class.includes(classMember) {
+					unreservedPlacements = append(unreservedPlacements, holder.Placement)
+				}
 			case slices.Contains(request.Placements, holder.Placement):
 				factors = append(factors, table.Population.GetFactors(peer.Index))
 				commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
@@ -142,7 +147,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	if achieved := countSpread(factors); !achieved.covers(groupSpread) {
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
-	owed := slices.Concat(onlinePlacements, offlinePlacements)
+	owed := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
 	commit.OwedPlacements = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
 	if l.HasCatalogVersion(wire.CatalogVersion2) {
 		for _, synced := range factors {

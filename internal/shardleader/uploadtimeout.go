@@ -33,11 +33,32 @@ func newDeadGenerationError(volumeID, generation uint64) error {
 
 // trackUploads starts the timeout of pending generations that no request of this term has named.
 func (l *Leader) trackUploads(volumeID uint64, generations seqset.Set) {
-	for generation := range generations.All() {
+	if generations.IsEmpty() {
+		return
+	}
+	// The caller's version of the volume can be older than a commit, which has ended the generation's timeout.
+	for generation := range generations.Intersect(l.getVolume(volumeID).Pending).All() {
 		if key := (uploadKey{volumeID, generation}); l.uploads[key].IsZero() {
 			l.uploads[key] = time.Now()
 		}
 	}
+}
+
+// listWrittenFiles returns those of a volume's files for which an upload has asked for targets or a renewal within maxAge,
+// or is getting slots.
+func (l *Leader) listWrittenFiles(volumeID uint64, files seqset.Set, maxAge time.Duration) seqset.Set {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.growingVolumes[volumeID] > 0 {
+		return files
+	}
+	var written []uint64
+	for generation := range files.All() {
+		if renewal, isFound := l.uploads[uploadKey{volumeID, generation}]; isFound && time.Since(renewal) < maxAge {
+			written = append(written, generation)
+		}
+	}
+	return seqset.Of(written...)
 }
 
 // closeIdleVolume closes a volume, and reports false if an upload to it is still in progress.

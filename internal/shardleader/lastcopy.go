@@ -1,0 +1,254 @@
+package shardleader
+
+// This file is the guard that every order passes, each time that it is sent, if it can remove bytes of a live file.
+// The guard does not depend on what the catalog records about the holder: bytes that are on record as missing or
+// damaged can be the best that is left of a file.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// evidenceLifetime is how long a verification, or the decision of a release, permits an order.
+	evidenceLifetime = 30 * time.Second
+	// A holder that keeps failing its orders causes reads of rereadRate bytes per second from the others, and at least
+	// one verification in each maxRereadDelay.
+	rereadRate     = 64 << 10
+	maxRereadDelay = time.Hour
+	// probeWindow is the number of concurrent small requests to one peer.
+	probeWindow = 32
+)
+
+// remainingCopies is files that one connection of a peer was verified to have.
+type remainingCopies struct {
+	peerID, connectionID uint64
+	files                seqset.Set
+	time                 time.Time
+}
+
+// removalEvidence is what permits removals from one holder.
+type removalEvidence struct {
+	copies []remainingCopies
+	// releaseTime is when a release last found floor verified copies in three groups, or zero once an order has used that.
+	releaseTime time.Time
+	// readCount counts the guard's own verifications. The next one waits for nextReadTime.
+	readCount              int
+	nextReadTime, editTime time.Time
+}
+
+// evidenceTable is safe for concurrent use.
+type evidenceTable struct {
+	mutex   sync.Mutex
+	entries map[holderKey]*removalEvidence
+}
+
+func (t *evidenceTable) editEntry(key holderKey, edit func(*removalEvidence)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		t.entries = map[holderKey]*removalEvidence{}
+	}
+	if t.entries[key] == nil {
+		t.entries[key] = &removalEvidence{}
+	}
+	entry := t.entries[key]
+	entry.editTime = time.Now()
+	entry.copies = slices.DeleteFunc(entry.copies, func(copies remainingCopies) bool { return time.Since(copies.time) > evidenceLifetime })
+	edit(entry)
+}
+
+func (t *evidenceTable) deleteEntry(key holderKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.entries, key)
+}
+
+// deleteUnusedEntries keeps those of orders that are still being repeated.
+func (t *evidenceTable) deleteUnusedEntries() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.entries, func(_ holderKey, entry *removalEvidence) bool {
+		return time.Since(entry.editTime) > 10*evidenceLifetime
+	})
+}
+
+// noteRemainingCopies records that remainingPeerID's copies of files were just verified for a removal from the holder key.
+func (l *Leader) noteRemainingCopies(key holderKey, remainingPeerID uint64, files seqset.Set) {
+	copies := remainingCopies{remainingPeerID, l.Roster.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { entry.copies = append(entry.copies, copies) })
+}
+
+// listRedundantFiles returns the files that have a freshly verified copy on a holder other than key, which is still on
+// record and has stayed connected.
+func (l *Leader) listRedundantFiles(key holderKey) (files seqset.Set) {
+	var verified []remainingCopies
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { verified = slices.Clone(entry.copies) })
+	volume := l.getVolume(key.volumeID)
+	for _, copies := range verified {
+		holder, peer := volume.FindPeer(copies.peerID), l.Roster.GetPeer(copies.peerID)
+		if holder != nil && holder.IsWritable() && peer.IsOnline() && peer.ConnectionID == copies.connectionID {
+			files = files.Union(copies.files.Intersect(volume.ListCopies(holder)))
+		}
+	}
+	return files
+}
+
+// removalVerdict divides the live files of an order. A file that is in none of the sets has no bytes on the holder.
+type removalVerdict struct {
+	// redundant has a freshly verified copy on another holder.
+	redundant seqset.Set
+	// needed has no such copy, and the holder has bytes of it. They must not be removed.
+	needed seqset.Set
+	// listed is the files that the holder reported as intact, if it was asked.
+	listed seqset.Set
+}
+
+// guardRemoval decides which of files the holder key may be ordered to remove now.
+func (l *Leader) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
+	verdict.redundant = l.listRedundantFiles(key)
+	if files = files.Intersect(l.getVolume(key.volumeID).Live); files.Subtract(verdict.redundant).IsEmpty() {
+		return verdict, nil
+	}
+	intact, damaged, err := l.listStoredFiles(ctx, key)
+	if err != nil {
+		return verdict, err
+	}
+	stored := files.Intersect(intact.Union(damaged))
+	l.verifyRemainingCopies(ctx, key, stored.Subtract(verdict.redundant))
+	verdict.listed, verdict.redundant = intact, l.listRedundantFiles(key)
+	verdict.needed, err = l.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(l.getVolume(key.volumeID).Live))
+	return verdict, err
+}
+
+func newNeededBytesError(key holderKey, needed seqset.Set) error {
+	return fmt.Errorf("peer %016x keeps %d files of volume %016x, because no other holder returned an intact copy: %w",
+		key.peerID, needed.Count(), key.volumeID, errOrderFailed)
+}
+
+// listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
+// volume's index. A peer of release 1 does not list damaged copies, so damaged is then every live file.
+func (l *Leader) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	addDamaged := func() error {
+		generations, err := l.fetchDamagedCopies(ctx, key)
+		if link.GetCode(err) == link.CodeInvalid {
+			generations, err = l.getVolume(key.volumeID).Live, nil
+		}
+		damaged = damaged.Union(generations)
+		return err
+	}
+	addIntact := func() error {
+		return l.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
+			var generations []uint64
+			for _, file := range files {
+				if file.Generation < seqset.MaxValue {
+					generations = append(generations, file.Generation)
+				}
+			}
+			intact = intact.Union(seqset.Of(generations...))
+			return nil
+		})
+	}
+	// A copy can move between the two lists in either direction.
+	for _, addList := range []func() error{addDamaged, addIntact, addDamaged} {
+		if err := addList(); err != nil {
+			return "", "", fmt.Errorf("list volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errOrderFailed, err)
+		}
+	}
+	return intact, damaged, nil
+}
+
+func (l *Leader) fetchDamagedCopies(ctx context.Context, key holderKey) (seqset.Set, error) {
+	response, err := wire.ListDamagedCopies.Call(ctx, l.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
+	if err != nil {
+		return "", err
+	}
+	return seqset.Parse(response.Generations)
+}
+
+// verifyRemainingCopies reads one complete copy of each of files back from the holders other than key, and notes those that pass.
+func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
+	var isDelayed bool
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { isDelayed = time.Now().Before(entry.nextReadTime) })
+	if files.IsEmpty() || isDelayed {
+		return
+	}
+	verified, readBytes := map[uint64]seqset.Set{}, int64(0)
+	volume := l.getVolume(key.volumeID)
+	for _, peerID := range l.orderSources(volume, l.getClass, files, key.peerID) {
+		holder := volume.FindPeer(peerID)
+		job := &copyJob{volumeID: key.volumeID, files: files.Intersect(volume.ListCopies(holder)), sourcePeerIDs: []uint64{peerID}}
+		if !holder.IsWritable() || job.files.IsEmpty() {
+			continue
+		}
+		if err := l.runCopyJob(ctx, job); err != nil {
+			l.Logger.Debug("a remaining copy failed verification", "error", err)
+		}
+		verified[peerID], files, readBytes = job.copied, files.Subtract(job.copied), readBytes+job.transferredBytes
+	}
+	if readBytes == 0 {
+		return
+	}
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: readBytes})
+	for peerID, copies := range verified {
+		l.noteRemainingCopies(key, peerID, copies)
+	}
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) {
+		if entry.readCount++; entry.readCount > 1 && files.IsEmpty() {
+			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
+		}
+	})
+}
+
+// subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false
+// listing blocks no order. It stops after the first batch in which the holder has bytes.
+func (l *Leader) subtractAbsentFiles(ctx context.Context, key holderKey, files seqset.Set) (seqset.Set, error) {
+	for !files.IsEmpty() {
+		entries, batch, err := l.readManifest(key.volumeID, files, probeWindow, unlimitedBytes)
+		if err != nil || len(entries) == 0 {
+			return files, err
+		}
+		absent := selectFilesConcurrently(entries, func(file *wire.FileEntry) bool {
+			ctx, cancel := context.WithTimeout(ctx, readProbeTimeout)
+			defer cancel()
+			request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: file.FileId, Length: 1}
+			_, _, err := wire.Read.CallWithPayload(ctx, l.Network.Route(key.peerID), request, nil)
+			return link.GetCode(err) == link.CodeNotFound
+		})
+		if files = files.Subtract(absent); absent != batch {
+			break
+		}
+	}
+	return files, nil
+}
+
+// selectFilesConcurrently returns the generations of the files that satisfy isSelected.
+func selectFilesConcurrently(files []*wire.FileEntry, isSelected func(*wire.FileEntry) bool) seqset.Set {
+	generations := make([]uint64, len(files))
+	var calls sync.WaitGroup
+	for index, file := range files {
+		calls.Go(func() {
+			if isSelected(file) {
+				generations[index] = file.Generation
+			}
+		})
+	}
+	calls.Wait()
+	return seqset.Of(slices.DeleteFunc(generations, func(generation uint64) bool { return generation == 0 })...)
+}
+
+func makeHolderKey(volume *catalog.Volume, holder *catalog.Holder) holderKey {
+	return holderKey{volume.ID, holder.PeerID}
+}
