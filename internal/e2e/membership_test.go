@@ -30,13 +30,22 @@ type deployment struct {
 }
 
 // selectAddress returns a free port below the ephemeral range, so that no connection takes it while its server restarts.
+// The port is free until its server starts, so a listener on the preceding one reserves it until the test ends.
 func (d *deployment) selectAddress() string {
 	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 2048+rand.IntN(4096))
-		if listener, err := new(net.ListenConfig).Listen(d.t.Context(), "tcp", address); err == nil {
-			d.require(listener.Close())
+		port := 2049 + 2*rand.IntN(2048)
+		reservation, err := new(net.ListenConfig).Listen(d.t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port-1))
+		if err != nil {
+			continue
+		}
+		d.t.Cleanup(func() { _ = reservation.Close() })
+		// A child that is forked while a probe listens would keep the port busy, so the probe connects instead.
+		address := fmt.Sprint("127.0.0.1:", port)
+		connection, err := new(net.Dialer).DialContext(d.t.Context(), "tcp", address)
+		if err != nil {
 			return address
 		}
+		d.require(connection.Close())
 	}
 }
 
