@@ -81,6 +81,9 @@ func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 // openDatabase opens or creates a replica's database and checks its format version.
 func (h *Host) openDatabase(groupID uint32) (*pebble.DB, error) {
 	path := h.getPath(groupID, databaseSuffix)
+	if err := h.checkManifestMarker(path); err != nil {
+		return nil, fmt.Errorf("opening database %s: %w", path, err)
+	}
 	db, err := pebble.Open(path, h.newDatabaseOptions(groupID))
 	if err != nil {
 		return nil, fmt.Errorf("opening database %s: %w", path, err)

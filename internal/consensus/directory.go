@@ -13,7 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 )
 
-// Each name in the host's directory is groupPrefix, the decimal group ID and one of these suffixes.
+// Each name in the host's directory, except addressFileName, is groupPrefix, the decimal group ID and one of these suffixes.
 const (
 	groupPrefix = "group-"
 
@@ -82,7 +82,12 @@ func (h *Host) writeTombstone(groupID uint32, membership *consensuspb.Membership
 	if err != nil {
 		return err
 	}
-	filesystem, temporaryPath := h.config.filesystem, h.getPath(groupID, temporarySuffix)
+	return h.writeFileAtomically(h.getPath(groupID, tombstoneSuffix), h.getPath(groupID, temporarySuffix), data)
+}
+
+// writeFileAtomically durably replaces a file of the host's directory.
+func (h *Host) writeFileAtomically(path, temporaryPath string, data []byte) error {
+	filesystem := h.config.filesystem
 	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -91,7 +96,7 @@ func (h *Host) writeTombstone(groupID uint32, membership *consensuspb.Membership
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := filesystem.Rename(temporaryPath, h.getPath(groupID, tombstoneSuffix)); err != nil {
+	if err := filesystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
 	return syncDirectory(filesystem, h.config.Directory)
@@ -99,12 +104,8 @@ func (h *Host) writeTombstone(groupID uint32, membership *consensuspb.Membership
 
 func (h *Host) readTombstone(groupID uint32) (*consensuspb.Membership, error) {
 	path := h.getPath(groupID, tombstoneSuffix)
-	file, err := h.config.filesystem.Open(path)
+	data, err := readFile(h.config.filesystem, path)
 	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	if len(data) == 0 || data[0] != formatVersion {
@@ -115,6 +116,15 @@ func (h *Host) readTombstone(groupID uint32) (*consensuspb.Membership, error) {
 		return nil, fmt.Errorf("decoding tombstone %s: %w", path, err)
 	}
 	return membership, nil
+}
+
+func readFile(filesystem vfs.FS, path string) ([]byte, error) {
+	file, err := filesystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
 }
 
 func syncDirectory(filesystem vfs.FS, path string) error {

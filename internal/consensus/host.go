@@ -125,13 +125,20 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) openGroups() error {
+// openGroups starts no replica before it knows that all are this host's.
+func (h *Host) openGroups() (err error) {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	groupIDs, err := h.scanDirectory()
 	if err != nil {
 		return fmt.Errorf("reading directory %s: %w", h.config.Directory, err)
 	}
+	unstarted := map[uint32]*pebble.DB{}
+	defer func() {
+		for _, db := range unstarted {
+			err = errors.Join(err, db.Close())
+		}
+	}()
 	for _, groupID := range groupIDs {
 		db, err := h.openDatabase(groupID)
 		if err != nil {
@@ -145,9 +152,19 @@ func (h *Host) openGroups() error {
 			// An interrupted Bootstrap must be able to resume, and a leader recreates any other empty replica.
 			err = errors.Join(db.Close(), h.deleteDatabase(groupID))
 		default:
-			_, err = h.startGroup(groupID, db, h.config.TrustDisk)
+			unstarted[groupID] = db
 		}
 		if err != nil {
+			return fmt.Errorf("opening group %d: %w", groupID, err)
+		}
+	}
+	if err := h.claimDirectory(unstarted); err != nil {
+		return err
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(unstarted)) {
+		db := unstarted[groupID]
+		delete(unstarted, groupID)
+		if _, err := h.startGroup(groupID, db, h.config.TrustDisk); err != nil {
 			return fmt.Errorf("opening group %d: %w", groupID, err)
 		}
 	}
@@ -202,6 +219,10 @@ func (h *Host) createGroup(groupID uint32, initialize func(*pebble.DB) error) (*
 	}
 	if group := h.GetGroup(groupID); group != nil {
 		return group, nil
+	}
+	// A failure below deletes the database, so it must be a new one.
+	if _, err := h.config.filesystem.Stat(h.getPath(groupID, databaseSuffix)); err == nil {
+		return nil, link.Errorf(link.CodeConflict, "%s exists but is not open; restart the coordinator", h.getPath(groupID, databaseSuffix))
 	}
 	db, err := h.openDatabase(groupID)
 	if err != nil {

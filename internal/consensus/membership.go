@@ -101,13 +101,14 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// stopIfRemoved removes the replica if neither a committed membership nor any later one includes it.
+// stopIfRemoved removes the replica if neither a committed membership nor any later one includes it. Two
+// different memberships with one index come from two bootstraps, so neither is evidence of a removal.
 func (r *replica) stopIfRemoved(committed *consensuspb.Membership, pending []*consensuspb.Membership) {
 	if committed == nil || isMember(committed, r.address) {
 		return
 	}
 	for _, membership := range slices.Concat(pending, r.log.pendingMemberships, []*consensuspb.Membership{r.log.membership}) {
-		if membership.GetIndex() > committed.Index && isMember(membership, r.address) {
+		if membership.GetIndex() >= committed.Index && isMember(membership, r.address) {
 			return
 		}
 	}
