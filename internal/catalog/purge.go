@@ -55,6 +55,7 @@ func (t *shardTransaction) purgeRecords(command *catalogpb.PurgeRecords) {
 		fileID := t.readManifestEntry(volume.ID, generation).FileId
 		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation && !t.isNeededByRecovery(file) {
 			t.remove(makeFileKey(fileID))
+			t.forgetRecoveredHash(fileID)
 		}
 		t.remove(makeKey(prefixManifest, volume.ID, generation))
 	}

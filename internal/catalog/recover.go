@@ -92,6 +92,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 	file = &catalogpb.FileRecord{Acknowledgement: t.getListedAcknowledgement(command, entry.Generation)}
 	t.commitFoundFile(volume, entry, file)
 	t.addPendingMark(file)
+	t.recordRecoveredHash(entry, command.Sha256[entry.Generation])
 	outcome.RecoveredCount++
 	outcome.RecoveredGenerations = append(outcome.RecoveredGenerations, entry.Generation)
 }

@@ -59,7 +59,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create the cluster again after its coordinators were lost. Stop every old coordinator for good, start
 coordinators with empty data directories, run restore, and then run recover.
 
-With a backup, only --replicas can change. With --no-backup, pass the settings that init had; --shards must be equal.`,
+With a backup, only --replicas can change, and --target, --spare and --floor can rise. With --no-backup, pass the lost
+cluster's latest settings; --shards must be equal. Copies above the restored --target plus --spare are removed.`,
 		Args: cobra.MaximumNArgs(1),
 	}, f.runRestore)
 	flags := command.Flags()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,7 +37,8 @@ Exit code 8 means that something was left unrecorded; its copies are kept.`,
 		return cliutil.WithExitCode(cliutil.ExitDegraded, errors.New("the recovery is incomplete"))
 	})
 	command.Flags().IntVar(&options.MinCopies, "min-copies", 2, "peers that must list a file; with 1, a single peer can bring back a deleted file")
-	command.Flags().StringVar(&listPath, "file-list", "", "append each recovered file's SHA-256, size and file ID to this `FILE`; the report lists the first 1,000")
+	command.Flags().StringVar(&listPath, "file-list", "", "append the SHA-256, size and file ID of each file that any run has recovered to this `FILE`; the report lists this run's first 1,000")
+	command.Flags().BoolVar(&options.IgnoresExpiredPeers, "ignore-expired-peers", false, "answer 404 for absent hashes although expired peers may have forgotten files")
 	return command
 }
 
@@ -51,16 +51,13 @@ func recoverWithList(ctx context.Context, run *operatorRun, options operator.Rec
 	if listPath == "" {
 		return run.Recover(ctx, options)
 	}
-	list, err := os.OpenFile(listPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	list, err := openRecoveredFileList(listPath)
 	if err != nil {
 		return nil, fmt.Errorf("--file-list: %w", err)
 	}
-	options.OnFile = func(file operator.RecoveredFile) error {
-		_, err := list.WriteString(formatRecoveredFile(file))
-		return err
-	}
+	options.OnFile = list.addFile
 	report, err := run.Recover(ctx, options)
-	return report, errors.Join(err, list.Close())
+	return report, errors.Join(err, list.file.Close())
 }
 
 func describeRecovery(report *operator.RecoveryReport) string {
@@ -78,7 +75,7 @@ func describeRecovery(report *operator.RecoveryReport) string {
 	}{
 		{report.KeptFiles, "files were deleted, but are kept because they may have been stored again since; delete those that you no longer need"},
 		{report.MergedFiles, "duplicates were merged"},
-		{report.AwaitedPeers, "unexpired peers are not inventoried, so absent hashes get 503; run recover again when they return"},
+		{report.AwaitedPeers, "peers are not inventoried, so absent hashes get 503; run recover again when they return, or with --ignore-expired-peers once they have expired"},
 		{report.PeersFailed, "peers failed to list their packs; run recover again"},
 		{report.UnconfirmedFiles, "files are on too few online peers; run recover again later, or with --min-copies 1"},
 		{report.UnverifiedFiles, "files could not be read back and verified"},

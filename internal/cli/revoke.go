@@ -35,7 +35,7 @@ type revokeFlags struct{ expelsPeers, isConfirmed bool }
 func newRevokeCommand() *cobra.Command {
 	f := &revokeFlags{}
 	peer := newOperatorCommand(&cobra.Command{Use: peerUsage, Short: "Expel a peer", Args: cobra.ExactArgs(1)}, f.revokePeer)
-	peer.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed although files may have no other reachable copy")
+	peer.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed although files may have no other reachable copy, or no known peer has the ID")
 	invitation := newOperatorCommand(&cobra.Command{
 		Use: invitationUsage, Short: "Stop new peers from joining with an invitation", Args: cobra.ExactArgs(1),
 	}, f.revokeInvitation)
@@ -46,6 +46,13 @@ func newRevokeCommand() *cobra.Command {
 
 func (f *revokeFlags) revokePeer(ctx context.Context, run *operatorRun) error {
 	id, err := findPeerID(ctx, run)
+	// A restore forgets the peers that joined after its backup, but their certificates stay valid.
+	if parsedID, isID := parseID(run.arguments[0]); isID && link.GetCode(err) == link.CodeNotFound {
+		if !f.isConfirmed {
+			return fmt.Errorf("%w; pass --confirm to revoke that ID all the same", err)
+		}
+		id, err = parsedID, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -100,6 +107,9 @@ func newReadmitCommand() *cobra.Command {
 		newOperatorCommand(&cobra.Command{Use: peerUsage, Short: "Undo 'revoke peer'", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, run *operatorRun) error {
 				id, err := findPeerID(ctx, run)
+				if parsedID, isID := parseID(run.arguments[0]); isID && link.GetCode(err) == link.CodeNotFound {
+					id, err = parsedID, nil
+				}
 				if err != nil {
 					return err
 				}
@@ -153,9 +163,16 @@ func findPeerID(ctx context.Context, run *operatorRun) (uint64, error) {
 	return peers[0].PeerId, nil
 }
 
+// parseID is the inverse of formatID.
+func parseID(text string) (id uint64, isID bool) {
+	text = strings.TrimSpace(text)
+	id, err := strconv.ParseUint(text, 16, 64)
+	return id, err == nil && len(text) == 16 && id != 0
+}
+
 func parseInvitationID(text string) (uint64, error) {
 	text = strings.TrimSpace(text)
-	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == 16 && id != 0 {
+	if id, isID := parseID(text); isID {
 		return id, nil
 	}
 	invitation, err := identity.ParseInvitation(text)

@@ -195,8 +195,10 @@ func TestForgottenFileIsReadableFromItsOnlyUnexpiredHolder(t *testing.T) {
 	restore := cluster.takeBackup()
 	file := cluster.uploadToAll(makeContent(1000))
 	restore(cluster.listDiskCopies(file)[1:]...)
-	cluster.requireRecovery(cliutil.ExitDegraded, 0, 0)
-	cluster.waitForStatusCode(http.StatusNotFound, absentHashPath)
+	cluster.waitUntil(func() error {
+		cluster.requireRecovery(cliutil.ExitDegraded, 0, 0, "--ignore-expired-peers")
+		return cluster.checkStatusCode(http.StatusNotFound, http.MethodGet, absentHashPath, nil)
+	})
 	cluster.require(cluster.checkRead(file))
 	cluster.upload(file.content)
 	cluster.require(cluster.client.Delete(t.Context(), file.hash))

@@ -44,7 +44,10 @@ type RecoveredFile struct {
 type RecoveryOptions struct {
 	// MinCopies is the number of online peers that must list a file.
 	MinCopies int
-	// OnFile, if not nil, receives every recovered file, one call at a time. Its error ends the run.
+	// IgnoresExpiredPeers lets absent hashes get 404 although expired peers may have forgotten files.
+	IgnoresExpiredPeers bool
+	// OnFile, if not nil, receives every file that this or an earlier run recovered, at least once and one call at a time.
+	// Its error ends the run.
 	OnFile func(RecoveredFile) error
 }
 
@@ -61,7 +64,7 @@ type RecoveryReport struct {
 	KeptFiles int64 `json:"kept_files"`
 	// MergedFiles had copies under two generations, of which one was removed.
 	MergedFiles int64 `json:"merged_files"`
-	// AwaitedPeers are unexpired and not inventoried. Until there are none, an absent hash is answered with 503.
+	// AwaitedPeers are not inventoried, and may have forgotten files. Until there are none, an absent hash is answered with 503.
 	AwaitedPeers int64 `json:"awaited_peers"`
 	// The files of the next four counts are not recorded, and their copies are kept.
 	UnconfirmedFiles int64 `json:"unconfirmed_files"`
@@ -175,6 +178,9 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	onlinePeerIDs := r.view.ListOnlinePeers()
 	peerIDs = slices.DeleteFunc(slices.Clone(peerIDs), func(id uint64) bool { return r.failedPeerIDs[id] && !slices.Contains(onlinePeerIDs, id) })
 	for shard, status := range statuses {
+		if err := r.finishShard(ctx, uint32(shard)); err != nil {
+			return nil, fmt.Errorf("finish the recovery of shard %d: %w", shard, err)
+		}
 		progress := &wire.RecoveryProgress{Shard: uint32(shard), RollbackTimeMs: status.History.GetRollbackTimeMs(), InventoriedPeerIds: peerIDs}
 		if status, err = wire.FinishRecovery.Call(ctx, r.getShardLeader(progress.Shard), progress); err != nil {
 			return nil, fmt.Errorf("finish the recovery of shard %d: %w", shard, err)
@@ -293,6 +299,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
 		request.Shard, request.VolumeId, request.Copies = shard, volumeID, listed.listCopies(batch)
+		request.Sha256 = listed.listDigests(batch)
 		request.Marks = listed.listMarks(seqset.Set(state.Inherited), batch)
 		response, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request)
 		if err != nil {

@@ -69,14 +69,15 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 func (b *Backup) Close() error { return b.file.Close() }
 
 // MakeDirectory returns the backup's directory in a new epoch, on the given coordinators. editSettings may change only
-// the replica count, because the records depend on the other settings.
+// the replica count and raise the numbers of copies, because the records depend on the other settings.
 func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(*wire.Settings) error) (*wire.Directory, error) {
 	directory, edited := proto.CloneOf(b.Directory), proto.CloneOf(b.Directory.Settings)
 	if err := editSettings(edited); err != nil {
 		return nil, err
 	}
+	raiseCopyCounts(directory.Settings, edited)
 	if directory.Settings.ReplicaCount = edited.ReplicaCount; !proto.Equal(directory.Settings, edited) {
-		return nil, fmt.Errorf("only the replica count can differ from the backup's settings {%v}", b.Directory.Settings)
+		return nil, fmt.Errorf("only the replica count can differ from the backup's settings {%v}, and target, spare and floor can be higher", b.Directory.Settings)
 	}
 	for directory.Epoch == b.Directory.Epoch {
 		fresh, err := wire.NewDirectory(coordinatorAddresses, directory.Settings, nil)
@@ -87,6 +88,11 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 		directory.CatalogVersion = fresh.CatalogVersion
 	}
 	return directory, nil
+}
+
+// raiseCopyCounts gives settings the higher of both numbers of copies. A lower limit would remove copies for good.
+func raiseCopyCounts(settings, other *wire.Settings) {
+	settings.Target, settings.Spare, settings.Floor = max(settings.Target, other.GetTarget()), max(settings.Spare, other.GetSpare()), max(settings.Floor, other.GetFloor())
 }
 
 // Restore creates the directory's cluster on empty coordinators, with the backup's records. With a nil backup the
@@ -103,6 +109,10 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 	for _, address := range directory.CoordinatorAddresses {
 		if err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
 			return err
+		}
+		// Each coordinator derives its replicas' first state itself, by the rules of the directory's version.
+		if err := wire.CheckProgramVersion(ctx, s.getServer(address), address, directory.CatalogVersion); err != nil {
+			return fmt.Errorf("%w, or use the restore command of its release; nothing was changed", err)
 		}
 		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {
 			return fmt.Errorf("%w; restore needs coordinators with empty data directories, and changed nothing", err)

@@ -13,8 +13,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// mergeGatewayDirectories returns a restore's directory with the revocations of the gateways that answer, and with an
-// epoch time above theirs and the backup's. The other gateways send their revocations when they reach the new cluster.
+// mergeGatewayDirectories returns a restore's directory with the revocations and numbers of copies of the gateways that
+// answer, and with an epoch time above theirs and the backup's. The other gateways send their revocations when they
+// reach the new cluster.
 func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, now time.Time) *wire.Directory {
 	answers := make([]*wire.Directory, len(directory.GatewayAddresses))
 	var calls sync.WaitGroup
@@ -31,6 +32,7 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 	merged.EpochTimeMs = max(now.UnixMilli(), directory.EpochTimeMs+1)
 	for _, answer := range answers {
 		merged = merged.MergeRevocations(answer)
+		raiseCopyCounts(merged.Settings, answer.GetSettings())
 		merged.EpochTimeMs = max(merged.EpochTimeMs, answer.GetEpochTimeMs()+1)
 	}
 	return merged

@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/roster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -17,6 +17,8 @@ const (
 	// markTimeout bounds the wait for holders to store marks. Once enough have, the others get lateMarkTimeout.
 	markTimeout     = 2 * time.Second
 	lateMarkTimeout = 100 * time.Millisecond
+	// otherMarkedPeerCount peers that do not hold the volume get its marks too, for a recovery while its holders are offline.
+	otherMarkedPeerCount = 4
 	// maxMarkedVolumes bounds the volumes whose marks one command sends at a time.
 	maxMarkedVolumes = 64
 )
@@ -55,24 +57,39 @@ func (g markingGroup) Propose(ctx context.Context, command []byte) (any, error) 
 	return outcome, err
 }
 
-// sendMarks includes the holders without a copy, because they may have the tombstones. It cannot require any, since
-// copying a name needs no peer. holdfast recover sends the marks again wherever it finds such tombstones.
+// selectMarkedPeers returns a volume's online holders, which may have copies or tombstones, and some other online peers.
+func (l *Leader) selectMarkedPeers(volume *catalog.Volume) (peerIDs []uint64) {
+	l.Roster.Read(func(table *roster.Table) {
+		for _, holder := range volume.Holders {
+			if table.Find(holder.PeerID).IsOnline() {
+				peerIDs = append(peerIDs, holder.PeerID)
+			}
+		}
+		peerCount, limit := uint64(len(table.Peers)), len(peerIDs)+otherMarkedPeerCount
+		for offset := uint64(0); offset < peerCount && len(peerIDs) < limit; offset++ {
+			if peer := &table.Peers[(volume.ID*otherMarkedPeerCount+offset)%peerCount]; peer.IsOnline() && volume.FindPeer(peer.ID) == nil {
+				peerIDs = append(peerIDs, peer.ID)
+			}
+		}
+	})
+	return peerIDs
+}
+
+// sendMarks cannot require any peer, since copying a name needs none. holdfast recover sends the marks again whenever it
+// finds the file's tombstones.
 func (g markingGroup) sendMarks(ctx context.Context, request *wire.RemoveRequest) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	holders := slices.DeleteFunc(slices.Clone(g.leader.getVolume(request.VolumeId).Holders), func(holder catalog.Holder) bool {
-		peer := g.leader.Roster.GetPeer(holder.PeerID)
-		return !peer.IsOnline()
-	})
-	results := make(chan error, len(holders))
-	for _, holder := range holders {
+	peerIDs := g.leader.selectMarkedPeers(g.leader.getVolume(request.VolumeId))
+	results := make(chan error, len(peerIDs))
+	for _, peerID := range peerIDs {
 		go func() {
-			_, err := wire.Remove.Call(ctx, g.network.Route(holder.PeerID), request)
+			_, err := wire.Remove.Call(ctx, g.network.Route(peerID), request)
 			results <- err
 		}()
 	}
 	storedCount := 0
-	for range holders {
+	for range peerIDs {
 		if <-results == nil {
 			if storedCount++; storedCount == wire.AcknowledgementGroups {
 				defer time.AfterFunc(lateMarkTimeout, cancel).Stop()

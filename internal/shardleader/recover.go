@@ -69,6 +69,9 @@ func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgr
 	if err := l.history.assessPeerEvidence(ctx); err != nil {
 		return nil, err
 	}
+	if err := l.history.refreshUnrecordedCopies(ctx); err != nil {
+		return nil, err
+	}
 	return l.GetRecoveryStatus(ctx, nil)
 }
 

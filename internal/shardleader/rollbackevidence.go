@@ -90,27 +90,40 @@ func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
 	return h.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}})
 }
 
-// countAwaitedPeers returns the number of unexpired peers that are neither recorded as inventoried nor in peerIDs.
-func (l *Leader) countAwaitedPeers(peerIDs []uint64) (count int64, err error) {
+// countAwaitedPeers returns the number of peers that may have a forgotten file, and are neither recorded as inventoried
+// nor in peerIDs. Expired peers can return too, but are awaited only if they could be all the holders of a file.
+func (l *Leader) countAwaitedPeers(peerIDs []uint64) (int64, error) {
+	count, expiredPeerIDs, err := l.findUninventoriedPeers(peerIDs)
+	if total := count + int64(len(expiredPeerIDs)); total >= wire.AcknowledgementGroups {
+		count = total
+	}
+	return count, err
+}
+
+func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64, expiredPeerIDs []uint64, err error) {
 	var isInventoried map[uint64]bool
 	err = l.Group.View(func(reader pebble.Reader) (err error) {
 		isInventoried, err = catalog.ReadInventoriedPeers(reader)
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	for _, peerID := range peerIDs {
 		isInventoried[peerID] = true
 	}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, peer := range table.Peers {
-			if peer.State != policy.StateExpired && !isInventoried[peer.ID] {
-				count++
+			switch {
+			case isInventoried[peer.ID]:
+			case peer.State == policy.StateExpired:
+				expiredPeerIDs = append(expiredPeerIDs, peer.ID)
+			default:
+				unexpiredCount++
 			}
 		}
 	})
-	return count, nil
+	return unexpiredCount, expiredPeerIDs, nil
 }
 
 // hasUnrecordedFile reports whether wire.MinWitnesses peers each return an intact copy of a file that the catalog never

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/operator"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
@@ -21,11 +24,11 @@ const (
 )
 
 // undoDelete restores a backup of a named file that was deleted since, while three of its holders were offline.
-func (c testCluster) undoDelete() (file clustertest.File, backupPath string, holders []string) {
+func (c testCluster) undoDelete() (file clustertest.File, backupPath string, withCopies, withTombstones []string) {
 	content := clustertest.MakeContent(1000)
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, photoPath, content)
-	file, holders = c.uploadToAll(content)
+	file, holders := c.uploadToAll(content)
 	backupPath = c.takeBackup()
 	list, err := c.API.ListCopies(c.T.Context(), file.Hash)
 	c.Require(err)
@@ -41,7 +44,7 @@ func (c testCluster) undoDelete() (file clustertest.File, backupPath string, hol
 	c.deleteByHash(file)
 	c.WaitForDiskCopies(file, len(offline))
 	c.restoreBackup(backupPath, offline...)
-	return file, backupPath, offline
+	return file, backupPath, offline, slices.DeleteFunc(holders, func(name string) bool { return slices.Contains(offline, name) })
 }
 
 func (c testCluster) confirmFile(file clustertest.File) error {
@@ -69,7 +72,7 @@ func TestRecoverKeepsFileAcknowledgedAfterRestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)
-			file, backupPath, _ := c.undoDelete()
+			file, backupPath, _, _ := c.undoDelete()
 			c.WaitUntil(func() error { return acknowledge(c, file) })
 			// The second restore loses the catalog's record of the acknowledgement.
 			c.restoreBackup(backupPath)
@@ -85,7 +88,7 @@ func TestRecoverKeepsFileAcknowledgedAfterRestore(t *testing.T) {
 
 func TestRecoverWithoutBackupKeepsFileAcknowledgedAfterRestore(t *testing.T) {
 	c := startCluster(t, nil)
-	file, _, _ := c.undoDelete()
+	file, _, _, _ := c.undoDelete()
 	c.WaitUntil(func() error { return c.confirmFile(file) })
 	c.wipeCoordinators()
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards", "1")
@@ -114,19 +117,31 @@ func TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement(t *testing.T) {
 	c.WaitForDiskCopies(file, 0)
 }
 
-func TestRecoverKeepsAcknowledgedFileWhileMarkedHoldersAreOffline(t *testing.T) {
-	c := startCluster(t, nil)
-	file, backupPath, holders := c.undoDelete()
-	others := c.listOtherPeers(holders)
-	c.ApplyToNodes(c.KillNode, others...)
+// recoverWithoutAcknowledgingHolders confirms a file while its tombstones' holders are offline. It then restores the
+// backup again, and recovers while only they, of all holders, are online.
+func (c testCluster) recoverWithoutAcknowledgingHolders() operator.RecoveryReport {
+	file, backupPath, withCopies, withTombstones := c.undoDelete()
+	c.ApplyToNodes(c.KillNode, withTombstones...)
+	c.waitForRunningPeers()
 	c.WaitUntil(func() error { return c.confirmFile(file) })
-	c.ApplyToNodes(c.KillNode, holders...)
-	c.restoreBackup(backupPath, others...)
+	c.ApplyToNodes(c.KillNode, withCopies...)
+	c.restoreBackup(backupPath, withTombstones...)
+	return c.runRecoverWithAnyExitCode()
+}
+
+func TestRecoverKeepsAcknowledgedFileWhileItsHoldersAreOffline(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(8) })
+	if report := c.recoverWithoutAcknowledgingHolders(); report.DeletedFiles != 0 || report.KeptFiles != 1 {
+		t.Fatalf("recover reported %+v; expected one kept file", report)
+	}
+}
+
+func TestRecoverKeepsAcknowledgedFileWhileAllMarkedPeersAreOffline(t *testing.T) {
 	var symptom error
-	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 0 {
+	if report := startCluster(t, nil).recoverWithoutAcknowledgingHolders(); report.DeletedFiles != 0 {
 		symptom = fmt.Errorf("recover deleted %d files", report.DeletedFiles)
 	}
-	testutil.ExpectFailure(t, "a second restore loses an acknowledgement whose holders are all offline", symptom)
+	testutil.ExpectFailure(t, "a second restore loses an acknowledgement while every peer that recorded it is offline", symptom)
 }
 
 func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
@@ -142,4 +157,10 @@ func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
 	c.restoreBackup(backupPath, holders[0])
 	c.runRecover(cliutil.ExitSuccess)
 	c.WaitForDiskCopies(file, 0)
+	c.WaitUntil(func() error {
+		if result := c.RunCommand("fsck", "--cluster-file", c.Manifest().ClusterFile); result.ExitCode != cliutil.ExitSuccess {
+			return fmt.Errorf("fsck has exit code %d: %s", result.ExitCode, result.Output)
+		}
+		return nil
+	})
 }

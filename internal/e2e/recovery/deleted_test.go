@@ -27,7 +27,7 @@ func (c testCluster) requireUnavailable(file clustertest.File) {
 	c.T.Helper()
 	response, err := c.SendRequest(0, http.MethodGet, getFilePath(file), nil)
 	if c.Require(err); response.StatusCode != http.StatusServiceUnavailable {
-		c.T.Fatalf("the deleted file has status %d; expected 503", response.StatusCode)
+		c.T.Fatalf("the file has status %d; expected 503", response.StatusCode)
 	}
 }
 

@@ -26,7 +26,7 @@ func (v *verifier) mayBeForgotten(f *fileHistory, s *span, start, end Time) bool
 }
 
 // mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file whose holders may all be expired.
-// The design ends a recovery once every unexpired peer is inventoried.
+// A recovery does not wait for one or two expired peers, nor for those that the rolled-back roster lacks.
 func (v *verifier) mayBeOnlyOnExpiredPeers(f *fileHistory, o *Operation) bool {
 	followsRecover := slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
 		return r.RecoverStart <= o.End && o.Start <= r.RecoverEnd && slices.ContainsFunc(f.putRequests, r.mayForget) && !f.mustExist(r.Snapshot, r.End)

@@ -1,0 +1,45 @@
+# `recover` destroyed files that were acknowledged after a rollback
+
+**Found by** a model tester of the operator's tools, with real processes.
+
+**Symptom.** A file was deleted, and a restore or old disks undid that. A client then stored it again, and got success. `recover` removed every
+copy and exited with 0. That took a `put` that only confirmed the copies, an `mv`, an upload before the rollback's detection, or a second restore.
+Without `recover`, the gateway's tombstone still hid the file whenever the coordinators were down.
+
+**Cause.** The acknowledgement reused the generation that the peers' tombstones name. Its only trace was a flag in the catalog, which only
+an upload set, only after the detection, and which the next restore lost.
+
+**Fix.** An acknowledgement of an earlier term's generation has a number: the term's generation base, which grows in every history. A delete passes
+that number to the holders with its order. `recover` obeys tombstones only if two peers show that the delete followed the latest number known, and
+otherwise keeps the file and lists it under `kept_files`.
+
+| Path that reports a write as stored | Command that numbers it |
+| --- | --- |
+| Upload of new or known content, by hash or name; `put --resend`; a part | `CommitUpload`, in `addReference` |
+| Copy, move, change of metadata, copied part | `AddReference`, in `addReference` |
+| Confirmation, which is what `put` sends for an unchanged file | `AcknowledgeFile`, at the end of `Gateway.Confirm` |
+| Multipart completion, and its repetition | One of the three above |
+| A merge of duplicates by `recover`, which stands for both uploads | `RecoverVolume` |
+
+After a known rollback the leader also stores the number on the volume's online holders and on four other peers, before it answers. A wrapper around
+its Raft group does that, so no request can omit it. Such a *mark* is the tombstone of a reserved file ID, so released peers store it unchanged.
+
+| Rejected | Reason |
+| --- | --- |
+| A new generation for each such acknowledgement | A confirmation or a move would have to rewrite every copy, and offline holders would lose theirs. |
+| Never delete while a copy exists | Every delete that one holder missed would be undone for good. |
+| A number in the pack's copy record | Volunteers upgrade late. |
+| Leave the generation unknown, and remove only the listed copies | Each holder that missed a delete would be served from until another `recover`. |
+
+**Tests.** `TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback` and its neighbours in `internal/catalog`;
+`TestRecoverKeepsFileAcknowledgedAfterRestore` and its neighbours in `internal/e2e/recovery`. `TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement`
+shows that deletes still apply.
+
+**Costs.** The first confirmation of a file in each later term is a Raft command. After a rollback, each acknowledgement of an older file waits for
+a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. A deleted file stays if it had a number and fewer than two holders have the delete's.
+
+**Still open.** After a *second* rollback only the peers' marks remain, so these cases still lose the file:
+
+- `recover` runs while every marked peer is offline and two others have the tombstone (`TestRecoverKeepsAcknowledgedFileWhileAllMarkedPeersAreOffline`).
+- No peer was marked: the acknowledgement preceded the detection, and no `recover` followed it.
+- The second backup is from after the delete, and so has the removal orders on record.
