@@ -469,9 +469,11 @@ type BeginUploadRequest struct {
 	SealedSize    int64                  `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	FailedPeerIds []uint64               `protobuf:"fixed64,4,rep,packed,name=failed_peer_ids,json=failedPeerIds,proto3" json:"failed_peer_ids,omitempty"`
 	// Peers that do not answer the gateway. A new file avoids their volumes if it can.
-	LatePeerIds   []uint64 `protobuf:"fixed64,5,rep,packed,name=late_peer_ids,json=latePeerIds,proto3" json:"late_peer_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=late_peer_ids,json=latePeerIds,proto3" json:"late_peer_ids,omitempty"`
+	// True refuses known content whenever a new file would find no holders, so that the client cannot tell them apart.
+	RequiresCapacity bool `protobuf:"varint,20,opt,name=requires_capacity,json=requiresCapacity,proto3" json:"requires_capacity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BeginUploadRequest) Reset() {
@@ -537,6 +539,13 @@ func (x *BeginUploadRequest) GetLatePeerIds() []uint64 {
 		return x.LatePeerIds
 	}
 	return nil
+}
+
+func (x *BeginUploadRequest) GetRequiresCapacity() bool {
+	if x != nil {
+		return x.RequiresCapacity
+	}
+	return false
 }
 
 type BeginUploadResponse struct {
@@ -730,7 +739,10 @@ type CommitUploadRequest struct {
 	// Placement numbers of the targets that have synced the file.
 	Placements []uint32 `protobuf:"varint,5,rep,packed,name=placements,proto3" json:"placements,omitempty"`
 	// Identifies the name that will refer to the file; empty for an upload by hash.
-	Reference     []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// For an upload by hash, as in ChangeName. CodeConflict means that another attempt has stored the file, which was
+	// deleted since. It needs catalog version 3.
+	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +815,13 @@ func (x *CommitUploadRequest) GetPlacements() []uint32 {
 func (x *CommitUploadRequest) GetReference() []byte {
 	if x != nil {
 		return x.Reference
+	}
+	return nil
+}
+
+func (x *CommitUploadRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
 	}
 	return nil
 }
@@ -1781,14 +1800,15 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xb0\x01\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xdd\x01\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
 	"sealedSize\x12&\n" +
 	"\x0ffailed_peer_ids\x18\x04 \x03(\x06R\rfailedPeerIds\x12\"\n" +
-	"\rlate_peer_ids\x18\x05 \x03(\x06R\vlatePeerIds\"\xe3\x01\n" +
+	"\rlate_peer_ids\x18\x05 \x03(\x06R\vlatePeerIds\x12+\n" +
+	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\"\xe3\x01\n" +
 	"\x13BeginUploadResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -1807,7 +1827,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnly\"\xbf\x01\n" +
+	"verifyOnly\"\xe0\x01\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1818,7 +1838,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\x05 \x03(\rR\n" +
 	"placements\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\fR\treference\"0\n" +
+	"\treference\x18\x06 \x01(\fR\treference\x12\x1f\n" +
+	"\vrequest_key\x18\x14 \x01(\fR\n" +
+	"requestKey\"0\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"\x7f\n" +
 	"\x11GenerationRequest\x12\x14\n" +

@@ -1191,7 +1191,9 @@ type CommitUpload struct {
 	OwedPlacements []uint32 `protobuf:"varint,5,rep,packed,name=owed_placements,json=owedPlacements,proto3" json:"owed_placements,omitempty"`
 	Reference      []byte   `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The churn group of each of synced_placements. It needs catalog version 2; without it, they count as distinct.
-	SyncedGroups  []int32 `protobuf:"varint,7,rep,packed,name=synced_groups,json=syncedGroups,proto3" json:"synced_groups,omitempty"`
+	SyncedGroups []int32 `protobuf:"varint,7,rep,packed,name=synced_groups,json=syncedGroups,proto3" json:"synced_groups,omitempty"`
+	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 3.
+	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1273,13 @@ func (x *CommitUpload) GetReference() []byte {
 func (x *CommitUpload) GetSyncedGroups() []int32 {
 	if x != nil {
 		return x.SyncedGroups
+	}
+	return nil
+}
+
+func (x *CommitUpload) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
 	}
 	return nil
 }
@@ -2218,7 +2227,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x19\n" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
-	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\"\xfd\x01\n" +
+	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\"\x9e\x02\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2228,7 +2237,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11synced_placements\x18\x04 \x03(\rR\x10syncedPlacements\x12'\n" +
 	"\x0fowed_placements\x18\x05 \x03(\rR\x0eowedPlacements\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\fR\treference\x12#\n" +
-	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\"J\n" +
+	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\x12\x1f\n" +
+	"\vrequest_key\x18\x14 \x01(\fR\n" +
+	"requestKey\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
