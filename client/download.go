@@ -14,11 +14,14 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/selwyn-commons/holdfast/client/owner"
 )
 
 // A gateway verifies a whole response before it sends the first byte, so a large file is fetched as concurrent ranges
-// that fit in the gateway's memory. A Client buffers at most maxRangeCount of them, and rangeWindow for one file.
+// that fit in the gateway's memory. Each download buffers one of them, so that blocked destinations hold up no other,
+// and up to rangeWindow while the Client has fewer than maxRangeCount more.
 // rangeBytes divides owner.BlockBytes, so each aligned range has one owner.
 const (
 	rangeBytes    = 4 << 20
@@ -117,6 +120,8 @@ func parseFileSize(contentRange string, offset int64) (int64, error) {
 type pendingRange struct {
 	buffer *bytes.Buffer
 	result chan error
+	// slots has the slot that the buffer uses.
+	slots *semaphore.Weighted
 }
 
 // downloadRanges copies the bytes from offset to end, which must not exceed the file's size.
@@ -126,8 +131,14 @@ func (c *Client) downloadRanges(parent context.Context, hash string, offset, end
 	window := make(chan pendingRange, rangeWindow-1)
 	go func() {
 		defer close(window)
-		for offset < end && c.rangeSlots.Acquire(ctx, 1) == nil {
-			pending := pendingRange{rangeBuffers.Get().(*bytes.Buffer), make(chan error, 1)}
+		for ownSlot := semaphore.NewWeighted(1); offset < end && ctx.Err() == nil; {
+			slots := c.rangeSlots
+			if !slots.TryAcquire(1) {
+				if slots = ownSlot; slots.Acquire(ctx, 1) != nil {
+					return
+				}
+			}
+			pending := pendingRange{rangeBuffers.Get().(*bytes.Buffer), make(chan error, 1), slots}
 			window <- pending
 			start, length := offset, min(rangeBytes-offset%rangeBytes, end-offset)
 			go func() {
@@ -150,7 +161,7 @@ func (c *Client) downloadRanges(parent context.Context, hash string, offset, end
 		}
 		pending.buffer.Reset()
 		rangeBuffers.Put(pending.buffer)
-		c.rangeSlots.Release(1)
+		pending.slots.Release(1)
 	}
 	return writtenBytes, cmp.Or(err, parent.Err())
 }

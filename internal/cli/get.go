@@ -2,17 +2,19 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 func newGetCommand() *cobra.Command {
@@ -69,10 +71,22 @@ func getSource(ctx context.Context, run *batchRun, source, outputPath string) er
 		return err
 	case !selected.isPrefix:
 		return getFile(ctx, run, selected.objects[0], outputPath)
+	case isContentOfPrefix(selected, outputPath):
+		return getFile(ctx, run, selected.objects[0], outputPath)
 	case outputPath == standardStreamPath:
 		return errNoOutput
 	}
 	return getDirectory(ctx, run, selected.prefix, selected.objects, outputPath)
+}
+
+// isContentOfPrefix reports whether a name that ends with a slash means the key of that name, which has content. With
+// other keys under it, that needs an output that cannot be a directory.
+func isContentOfPrefix(selected selection, outputPath string) bool {
+	if len(selected.objects) == 0 || selected.objects[0].Key != selected.prefix || selected.objects[0].Size == 0 {
+		return false
+	}
+	info, err := os.Stat(outputPath)
+	return len(selected.objects) == 1 || outputPath == standardStreamPath || err == nil && !info.IsDir()
 }
 
 func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []client.Object, directory string) error {
@@ -92,18 +106,26 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 		return getToStream(ctx, run.archive, object, run.command.OutOrStdout())
 	}
 	var isUnchanged bool
+	target, resolveErr := fsutil.ResolvePath(outputPath)
 	switch info, statErr := os.Stat(outputPath); {
 	case os.IsPathSeparator(outputPath[len(outputPath)-1]) || (statErr == nil && info.IsDir()):
-		if object.Key == "" {
-			return cliutil.UsageErrorf("OUTPUT is the directory %s, but a SHA-256 has no name; try %s", outputPath, filepath.Join(outputPath, "NAME"))
+		if isPrefix(object.Name) {
+			return cliutil.UsageErrorf("OUTPUT is the directory %s, but the source has no file name; try %s", outputPath, fsutil.JoinPath(outputPath, "NAME"))
 		}
 		prefix, _ := path.Split(object.Key)
 		return getDirectory(ctx, run, prefix, []client.Object{object}, outputPath)
 	case statErr == nil && !info.Mode().IsRegular():
 		// A rename would remove the device or pipe.
-		err = getToDevice(ctx, run.archive, object, outputPath)
+		err = getToDevice(ctx, run.archive, object, outputPath, os.O_WRONLY)
+	case errors.Is(resolveErr, fsutil.ErrDescriptorPath) && isSameFile(info, run.command.OutOrStdout()):
+		// Only the descriptor itself advances the offset at which the shell's later output goes.
+		err = getToStream(ctx, run.archive, object, run.command.OutOrStdout())
+	case errors.Is(resolveErr, fsutil.ErrDescriptorPath):
+		err = getToDevice(ctx, run.archive, object, outputPath, os.O_WRONLY|os.O_APPEND)
+	case resolveErr != nil:
+		err = fmt.Errorf("write %s: %w", outputPath, resolveErr)
 	default:
-		isUnchanged, err = run.batch.DownloadFile(ctx, object, outputPath)
+		isUnchanged, err = run.batch.DownloadFile(ctx, object, target)
 	}
 	if err != nil {
 		return err
@@ -114,8 +136,17 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 	return cliutil.PrintResult(run.command, fileResult{object, outputPath, isUnchanged}, "")
 }
 
-func getToDevice(ctx context.Context, archive *client.Client, object client.Object, path string) error {
-	output, err := os.OpenFile(path, os.O_WRONLY, 0)
+func isSameFile(info fs.FileInfo, output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	outputInfo, err := file.Stat()
+	return err == nil && os.SameFile(info, outputInfo)
+}
+
+func getToDevice(ctx context.Context, archive *client.Client, object client.Object, path string, flag int) error {
+	output, err := openStream(ctx, path, flag)
 	if err != nil {
 		return err
 	}
@@ -131,7 +162,6 @@ func getToStream(ctx context.Context, archive *client.Client, object client.Obje
 		if _, err := spool.Seek(0, io.SeekStart); err != nil {
 			return fmt.Errorf("rewind spool file: %w", err)
 		}
-		_, err := io.Copy(output, spool)
-		return err
+		return copyStream(ctx, output, spool)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/transfer"
 )
 
@@ -53,7 +55,7 @@ func putPath(ctx context.Context, run *batchRun) error {
 		}
 	}
 	if path != standardStreamPath {
-		file, err := os.Open(path)
+		file, err := openStream(ctx, path, os.O_RDONLY)
 		if err != nil {
 			return err
 		}
@@ -78,7 +80,7 @@ func putPath(ctx context.Context, run *batchRun) error {
 	}
 	// A retry rereads the content, which a pipe does not allow.
 	return withSpoolFile(func(spool *os.File) error {
-		_, err := io.Copy(spool, input)
+		err := copyStream(ctx, spool, input)
 		if err == nil && source != nil {
 			err = source.CheckUnmodified()
 		}
@@ -100,11 +102,7 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 		return nil
 	}
 	local, err := client.NewLocalFile(file)
-	if err != nil || !local.Info.Mode().IsRegular() {
-		return nil
-	}
-	// The read fails if an empty file has grown since, and so does the upload.
-	if count, _ := local.ReadAt(make([]byte, 1), local.Info.Size()); count > 0 {
+	if err != nil || !local.Info.Mode().IsRegular() || transfer.ExceedsItsSize(local) {
 		return nil
 	}
 	return local
@@ -156,9 +154,25 @@ type fileResult struct {
 	IsUnchanged bool   `json:"unchanged"`
 }
 
+// findAbsolutePath is filepath.Abs, except that ".." leads where the filesystem takes it. A final symbolic link keeps its name.
+func findAbsolutePath(directory string) (string, error) {
+	elements := slices.DeleteFunc(strings.Split(filepath.ToSlash(directory), "/"), func(element string) bool { return element == "" || element == "." })
+	if len(elements) == 0 || elements[len(elements)-1] != ".." {
+		return filepath.Abs(directory)
+	}
+	if !filepath.IsAbs(directory) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		directory = fsutil.JoinPath(workingDirectory, directory)
+	}
+	return filepath.EvalSymlinks(directory)
+}
+
 func putDirectory(ctx context.Context, run *batchRun, directory string, destination client.Name) error {
 	if destination.Bucket == "" {
-		absolutePath, err := filepath.Abs(directory)
+		absolutePath, err := findAbsolutePath(directory)
 		if err != nil {
 			return err
 		}
@@ -193,14 +207,4 @@ func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
 		}
 	}
 	return err
-}
-
-func withSpoolFile(use func(*os.File) error) error {
-	spool, err := os.CreateTemp("", "holdfast-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(spool.Name())
-	defer spool.Close()
-	return use(spool)
 }

@@ -71,6 +71,9 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		if target.Bucket == source.Bucket && strings.HasPrefix(target.Key, selected.prefix) {
 			return cliutil.UsageErrorf("the destination %v of %v is under the source; use a prefix that does not overlap", target, object.Name)
 		}
+		if target == source {
+			return cliutil.UsageErrorf("the destination of %v is the source's own name; write the source as %v", object.Name, makePrefix(source))
+		}
 		// The marker of an empty directory has no counterpart at the top of a bucket.
 		if target.Key != "" || object.Size > 0 {
 			tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {

@@ -20,7 +20,8 @@ const LockFileName = "holdfast.lock"
 var ErrLocked = errors.New("in use by another process")
 
 // WriteFileAtomic replaces the file at path and syncs it. After a crash, the file has either its old or its new
-// content, and a temporary file named ".<name>.tmp*" may remain beside it.
+// content, and a temporary file named ".<name>.tmp*" may remain beside it. A symbolic link at path
+// stays, and so does the file's owner.
 func WriteFileAtomic(path string, data []byte, mode fs.FileMode) error {
 	return WriteStreamAtomic(path, mode, func(writer io.Writer) error {
 		_, err := writer.Write(data)
@@ -39,14 +40,18 @@ func WriteJSONAtomic(path string, value any) error {
 
 // WriteStreamAtomic is WriteFileAtomic with the content that write produces. If write fails, path is unchanged.
 func WriteStreamAtomic(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
+	target, err := ResolvePath(path)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	err = errors.Join(writeAndSync(file, mode, write), file.Close())
+	directory, name := SplitPath(target)
+	file, err := os.CreateTemp(directory, "."+name+".tmp*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	err = errors.Join(copyOwner(file, target), writeAndSync(file, mode, write), file.Close())
 	if err == nil {
-		err = Rename(file.Name(), path)
+		err = Rename(file.Name(), target)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())

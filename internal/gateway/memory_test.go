@@ -93,20 +93,14 @@ func TestWaitForWindowMemoryEnds(t *testing.T) {
 
 func TestReturnedHolderIsAskedAgain(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file, slow, returning := c.addFile(1, 6<<20, 1, 2), c.peers[0], c.peers[1]
-		slow.uplink.Store(125_000)
+		file, stalled, returning := c.addFile(1, 1<<20, 1, 2), c.peers[0], c.peers[1]
+		stalled.readDelay.Store(int64(time.Hour))
 		returning.isStopped.Store(true)
-		var reader sync.WaitGroup
-		reader.Go(func() { expectRead(t, g, file, nil) })
-		time.Sleep(time.Second)
-		slow.isPaused.Store(true)
-		time.Sleep(2500 * time.Millisecond)
-		slow.isPaused.Store(false)
-		time.Sleep(time.Second)
-		returning.isStopped.Store(false)
-		time.Sleep(5 * time.Second)
-		slow.isStopped.Store(true)
-		reader.Wait()
+		defer time.AfterFunc(20*time.Second, func() { returning.isStopped.Store(false) }).Stop()
+		startedAt := time.Now()
+		if expectRead(t, g, file, nil); time.Since(startedAt) > 22*time.Second {
+			t.Errorf("the read took %v; expected it to end soon after the holder's return at 20s", time.Since(startedAt))
+		}
 	})
 }
 

@@ -34,6 +34,8 @@ const (
 	minConcurrentFiles = 8
 	// A batch stops after maxConsecutiveOutages failures that say nothing about their file.
 	maxConsecutiveOutages = 32
+	// A download that is refused for overload runs again with overloadWeightFactor times the slots, until it runs alone.
+	overloadWeightFactor = 4
 )
 
 // Options configures a Batch.
@@ -89,6 +91,8 @@ type Batch struct {
 	archive   *client.Client
 	options   Options
 	startedAt time.Time
+	// isRepeatable means that the tasks change nothing in the archive, so a refused one may run again.
+	isRepeatable bool
 
 	mutex       sync.Mutex
 	log         io.Writer
@@ -125,10 +129,15 @@ func (b *Batch) recordFailure(path string, err error) {
 	fmt.Fprintln(b.log, cliutil.EscapeText("failed "+path+": "+err.Error()))
 }
 
+func isOverloaded(err error) bool {
+	response, ok := errors.AsType[*client.Error](err)
+	return ok && response.Code == "overloaded"
+}
+
 // isOutage reports whether err would have failed any file.
 func isOutage(err error) bool {
 	if response, ok := errors.AsType[*client.Error](err); ok {
-		return response.Code == "upload_refused" || errors.Is(err, client.ErrDenied)
+		return response.Code == "upload_refused" || isOverloaded(err) || errors.Is(err, client.ErrDenied)
 	}
 	return errors.Is(err, client.ErrUnavailable)
 }
@@ -146,6 +155,7 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 		b.outageCount++
 	case err != nil:
 	case isUnchanged:
+		b.outageCount = 0
 		b.summary.UnchangedCount++
 	default:
 		b.outageCount = 0
@@ -174,9 +184,19 @@ func (b *Batch) Run(parent context.Context, tasks []Task) (Summary, error) {
 			break
 		}
 		running.Go(func() {
-			defer slots.Release(weight)
+			defer func() { slots.Release(weight) }()
 			onProgress, finish := display.trackTask(task)
 			isUnchanged, err := task.Run(ctx, onProgress)
+			// The batch's own transfers may be the overload.
+			for b.isRepeatable && isOverloaded(err) && weight < slotCount {
+				slots.Release(weight)
+				weight = min(overloadWeightFactor*weight, slotCount)
+				if err = slots.Acquire(ctx, weight); err != nil {
+					weight = 0
+					break
+				}
+				isUnchanged, err = task.Run(ctx, onProgress)
+			}
 			finish(err == nil)
 			if (err == nil || ctx.Err() == nil) && !b.recordResult(task, isUnchanged, err) {
 				cancel()

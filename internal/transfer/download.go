@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 // outputTree is the output directory of a batch.
@@ -43,6 +45,7 @@ func foldPath(path string) string {
 // PlanDownload creates the directories for objects in root, and returns a task for each file. A path is the key
 // without prefix.
 func (b *Batch) PlanDownload(root *os.Root, prefix string, objects []client.Object) (tasks []Task) {
+	b.isRepeatable = true
 	tree := &outputTree{root: root, directories: map[string]error{".": nil}}
 	groups := map[string]*aliasGroup{}
 	for _, object := range objects {
@@ -85,7 +88,7 @@ func convertKey(key string, size int64) (path string, isDirectory bool, err erro
 		key, isDirectory = strings.CutSuffix(key, "/")
 	}
 	if path, err = filepath.Localize(key); err != nil || key == "." || isPartialName(filepath.Base(path)) {
-		return "", false, errors.New("the key is no safe relative path on this system; get it alone, with a file as OUTPUT")
+		return "", false, errors.New("the key is no safe relative path on this system; get it alone, to standard output or to an existing file")
 	}
 	return path, isDirectory, nil
 }
@@ -99,7 +102,7 @@ func (t *outputTree) createDirectory(path string) error {
 		if err = t.root.Mkdir(path, 0o777); errors.Is(err, fs.ErrExist) {
 			var info fs.FileInfo
 			if info, err = t.root.Lstat(path); err == nil && !info.IsDir() {
-				err = newConflictError("%s is a file or symbolic link; expected a directory", filepath.Join(t.root.Name(), path))
+				err = newConflictError("%s is a file or symbolic link; expected a directory", fsutil.JoinPath(t.root.Name(), path))
 			}
 		}
 	}
@@ -109,14 +112,14 @@ func (t *outputTree) createDirectory(path string) error {
 
 func (b *Batch) downloadIntoTree(ctx context.Context, tree *outputTree, aliases []string, path string, object client.Object, onProgress func(int64),
 ) (isUnchanged bool, err error) {
-	root, fullPath := tree.root, filepath.Join(tree.root.Name(), path)
+	root, fullPath := tree.root, fsutil.JoinPath(tree.root.Name(), path)
 	existing, err := root.Lstat(path)
 	if err == nil {
 		if !existing.Mode().IsRegular() {
 			return false, newConflictError("%s is a directory, symbolic link or special file; expected a regular file", fullPath)
 		}
 		for _, alias := range aliases {
-			if other, err := root.Lstat(alias); err == nil && os.SameFile(existing, other) {
+			if other, err := root.Lstat(alias); err == nil && os.SameFile(existing, other) || !areListedApart(root, path, alias) {
 				return false, newConflictError("%s and %s are one file on this filesystem", fullPath, alias)
 			}
 		}
@@ -139,18 +142,32 @@ func (b *Batch) downloadIntoTree(ctx context.Context, tree *outputTree, aliases 
 	})
 }
 
-// DownloadFile writes an object to a path that the user chose, and replaces a regular file there, also through a
-// symbolic link. object needs only its File.
-func (b *Batch) DownloadFile(ctx context.Context, object client.Object, path string) (isUnchanged bool, err error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+// areListedApart reports whether the directory in which two paths diverge lists both spellings. Some filesystems give
+// each spelling of one file its own inode number.
+func areListedApart(root *os.Root, first, second string) bool {
+	firstElements, secondElements := strings.Split(first, string(filepath.Separator)), strings.Split(second, string(filepath.Separator))
+	index := 0
+	for index < len(firstElements)-1 && firstElements[index] == secondElements[index] {
+		index++
 	}
-	root, err := os.OpenRoot(filepath.Dir(path))
+	directory, err := root.Open(filepath.Join(".", filepath.Join(firstElements[:index]...)))
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	entryNames, _ := directory.Readdirnames(0) // After an error, a name is missing.
+	return slices.Contains(entryNames, firstElements[index]) && slices.Contains(entryNames, secondElements[index])
+}
+
+// DownloadFile writes an object to path, which is a result of fsutil.ResolvePath, and replaces a regular file there.
+// object needs only its File.
+func (b *Batch) DownloadFile(ctx context.Context, object client.Object, path string) (isUnchanged bool, err error) {
+	directory, baseName := fsutil.SplitPath(path)
+	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return false, fmt.Errorf("write %s: %w", path, err)
 	}
 	defer root.Close()
-	baseName := filepath.Base(path)
 	return b.RunOne(ctx, Task{path, object.Size, func(ctx context.Context, onProgress func(int64)) (bool, error) {
 		existing, err := root.Stat(baseName)
 		if err == nil {
@@ -173,5 +190,5 @@ func hasContent(ctx context.Context, root *os.Root, path string, info fs.FileInf
 	}
 	defer file.Close()
 	hash, err := client.ComputeHash(ctx, file, expected.Size)
-	return hash == expected.SHA256, err
+	return strings.EqualFold(hash, expected.SHA256), err
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,9 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 const (
@@ -47,7 +48,7 @@ func openPartial(root *os.Root, path string, mode fs.FileMode) (*os.File, int64,
 		return nil, 0, err
 	}
 	if !info.Mode().IsRegular() {
-		return nil, 0, newConflictError("%s is not a regular file; remove it", filepath.Join(root.Name(), path))
+		return nil, 0, newConflictError("%s is not a regular file; remove it", fsutil.JoinPath(root.Name(), path))
 	}
 	file, err = root.OpenFile(path, os.O_RDWR, 0)
 	return file, info.Size(), err
@@ -76,16 +77,12 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 		if err = cmp.Or(b.archive.DownloadObject(ctx, object, received, output), output.waitForSync()); err == nil {
 			err = partial.Sync()
 		}
-		if err = cmp.Or(err, partial.Close()); err == nil {
-			// Some filesystems refuse permissions or times, which is no reason to discard the content.
-			if existing != nil {
-				_ = root.Chmod(partialPath, existing.Mode().Perm())
-			}
-			_ = root.Chtimes(partialPath, time.Time{}, object.GetModTime())
-			err = commit(partialPath)
+		written, statErr := partial.Stat()
+		if err = cmp.Or(err, statErr, partial.Close()); err == nil {
+			return commitPartial(ctx, root, partialPath, written, existing, object, commit)
 		}
 		isResumable := output.offset >= minResumeBytes && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable))
-		if err != nil && !isResumable {
+		if !isResumable {
 			_ = root.Remove(partialPath) // The next run replaces a file that is left.
 		}
 		// A crash may have damaged the earlier run's bytes.
@@ -93,6 +90,43 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 			return err
 		}
 	}
+}
+
+// commitPartial passes the verified file that written describes to commit. Another run may have put its own file at
+// partialPath, or may do so at any time, so the file first gets a name that no other run uses.
+func commitPartial(ctx context.Context, root *os.Root, partialPath string, written, existing fs.FileInfo, object client.Object,
+	commit func(partialPath string) error,
+) (err error) {
+	errReplaced := newConflictError("another download has removed %s; run the command again", fsutil.JoinPath(root.Name(), partialPath))
+	privatePath := filepath.Join(filepath.Dir(partialPath), partialPrefix+rand.Text()+partialSuffix)
+	if err := root.Rename(partialPath, privatePath); errors.Is(err, fs.ErrNotExist) {
+		return errReplaced
+	} else if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_ = root.Remove(privatePath)
+		}
+	}()
+	renamed, err := root.Lstat(privatePath)
+	if err != nil {
+		return err
+	}
+	// On FAT, a rename changes a file's identity too, so the content decides.
+	if !os.SameFile(written, renamed) || renamed.Size() != object.Size {
+		if isVerified, err := hasContent(ctx, root, privatePath, renamed, object.File); !isVerified {
+			return cmp.Or(err, errReplaced)
+		}
+	}
+	// Some filesystems refuse permissions or times, which is no reason to discard the content.
+	if modTime := object.GetModTime(); !modTime.IsZero() {
+		_ = fsutil.SetModTime(root, privatePath, modTime)
+	}
+	if existing != nil {
+		_ = root.Chmod(privatePath, existing.Mode().Perm())
+	}
+	return commit(privatePath)
 }
 
 type partialWriter struct {

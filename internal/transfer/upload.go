@@ -7,16 +7,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
 
-// PlanUpload returns a task for each regular file and each empty directory under directory. A key is prefix.Key and
-// the relative path with slashes; that of an empty directory ends with one. Symbolic links are reported, not followed.
+// PlanUpload returns a task for each regular file under directory, and each directory without one. A key is prefix.Key and
+// the relative path with slashes; that of a directory ends with one. Symbolic links are reported, not followed.
 func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
 	storedObjects := map[string]client.Object{}
 	for object, err := range b.archive.ListObjects(ctx, prefix) {
@@ -33,11 +33,10 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 		entries, err := os.ReadDir(directory)
 		if err != nil {
 			b.recordFailure(directory, err)
-		} else if len(entries) == 0 && keyPrefix != "" {
-			tasks = append(tasks, b.makeMarkerTask(directory, client.Name{Bucket: prefix.Bucket, Key: keyPrefix}, storedObjects[keyPrefix]))
 		}
+		earlierTaskCount := len(tasks)
 		for _, entry := range entries {
-			localPath, name := filepath.Join(directory, entry.Name()), client.Name{Bucket: prefix.Bucket, Key: keyPrefix + entry.Name()}
+			localPath, name := fsutil.JoinPath(directory, entry.Name()), client.Name{Bucket: prefix.Bucket, Key: keyPrefix + entry.Name()}
 			switch info, err := entry.Info(); {
 			case ctx.Err() != nil:
 				return
@@ -54,6 +53,9 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 			default:
 				tasks = append(tasks, b.makeFileTask(localPath, info.Size(), name, storedObjects[name.Key]))
 			}
+		}
+		if err == nil && len(tasks) == earlierTaskCount && keyPrefix != "" {
+			tasks = append(tasks, b.makeMarkerTask(directory, client.Name{Bucket: prefix.Bucket, Key: keyPrefix}, storedObjects[keyPrefix]))
 		}
 	}
 	walk(directory, prefix.Key)
@@ -78,9 +80,19 @@ func (b *Batch) makeFileTask(localPath string, size int64, name client.Name, sto
 		if err != nil {
 			return false, err
 		}
+		if ExceedsItsSize(local) {
+			return false, fmt.Errorf("it has more than its reported %d bytes; put it by itself", local.Info.Size())
+		}
 		_, isUnchanged, err := b.uploadFile(ctx, local, local.Info.ModTime(), name, stored, onProgress)
 		return isUnchanged, err
 	}}
+}
+
+// ExceedsItsSize reports whether a file has content after its reported size, as those in /proc do.
+func ExceedsItsSize(file *client.LocalFile) bool {
+	// The read fails if the file has grown since, and so does the upload.
+	count, _ := file.ReadAt(make([]byte, 1), file.Info.Size())
+	return count > 0
 }
 
 // UploadFile stores one regular file under a name. modTime is zero if the content has none.
@@ -124,7 +136,10 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 		return object, false, ExplainConflict(err)
 	}
 	if object = stored; !b.options.Resend {
-		isUnchanged, err = b.archive.ConfirmObject(ctx, stored)
+		// Proofs need the permission to write, which a dry run does not test.
+		if isUnchanged, err = b.archive.ConfirmObject(ctx, stored); b.options.IsDryRun && errors.Is(err, client.ErrDenied) {
+			isUnchanged, err = true, nil
+		}
 	}
 	if err == nil && !isUnchanged {
 		// Without Overwrite, the object keeps its metadata.

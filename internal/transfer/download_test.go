@@ -1,0 +1,108 @@
+package transfer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+)
+
+func describeContent(key, content string) client.Object {
+	return client.Object{Name: client.Name{Key: key}, File: client.File{SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content))}}
+}
+
+func TestDownloadRenamesOnlyTheFileThatItVerified(t *testing.T) {
+	object, path := describeContent("photo", "content"), filepath.Join(t.TempDir(), "photo")
+	for _, otherContent := range []string{"", "damaged"} {
+		batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) {
+			// A second run has removed the partial file, and a third has created its own.
+			partialPath := makePartialPath(path, object.File)
+			if err := errors.Join(os.Remove(partialPath), os.WriteFile(partialPath, []byte(otherContent), 0o600)); err != nil {
+				t.Error(err)
+			}
+			fmt.Fprint(writer, "content")
+		})
+		_, err := batch.DownloadFile(t.Context(), object, path)
+		if content, readErr := os.ReadFile(path); !errors.Is(err, client.ErrConflict) || !errors.Is(readErr, os.ErrNotExist) {
+			t.Errorf("the download returned %v, and the output has %q; expected a conflict and no output", err, content)
+		}
+	}
+}
+
+func TestDownloadKeepsDistantModTime(t *testing.T) {
+	object, path := describeContent("photo", "content"), filepath.Join(t.TempDir(), "photo")
+	object.ModTime = time.Date(2300, 1, 1, 0, 0, 0, 500, time.UTC)
+	batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "content") })
+	_, err := batch.DownloadFile(t.Context(), object, path)
+	require(t, err)
+	info, err := os.Stat(path)
+	require(t, err)
+	// Some filesystems end in 2038, and use their last second for any later time.
+	if actual := info.ModTime(); !actual.Equal(object.ModTime) && actual.Unix() != 1<<31-1 {
+		t.Errorf("the modification time is %v; expected %v", actual, object.ModTime)
+	}
+}
+
+func TestAliasIsFoundWithoutItsInode(t *testing.T) {
+	batch := newTestBatch(t, Options{Overwrite: true}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "other") })
+	root, err := os.OpenRoot(t.TempDir())
+	require(t, err)
+	defer root.Close()
+	// As on a filesystem that ignores case, the directory lists one spelling, and the other has no equal inode.
+	require(t, root.WriteFile("photo", []byte("first"), 0o600))
+	_, err = batch.downloadIntoTree(t.Context(), &outputTree{root: root}, []string{"PHOTO"}, "photo", describeContent("photo", "other"), func(int64) {})
+	if !errors.Is(err, client.ErrConflict) {
+		t.Errorf("the download returned %v; expected a conflict", err)
+	}
+}
+
+func TestOverloadedDownloadsRunAgainWithFewerBesideThem(t *testing.T) {
+	const fileCount = 2 * DefaultParallelism
+	var requestCounts [fileCount]atomic.Int32
+	var objects []client.Object
+	indexes := map[string]int{}
+	for index := range fileCount {
+		objects = append(objects, describeContent(fmt.Sprint(index), fmt.Sprint(index)))
+		indexes["/v1/files/"+objects[index].SHA256] = index
+	}
+	var activeCount atomic.Int32
+	batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		index := indexes[request.URL.Path]
+		isAlone := activeCount.Add(1) == 1
+		isRefused := requestCounts[index].Add(1) < 4 || !isAlone
+		if activeCount.Add(-1); isRefused {
+			http.Error(writer, `{"code":"overloaded","message":"saturated"}`, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprint(writer, index)
+	})
+	root, err := os.OpenRoot(t.TempDir())
+	require(t, err)
+	defer root.Close()
+	if summary, err := batch.Run(t.Context(), batch.PlanDownload(root, "", objects)); err != nil || summary.DoneCount != fileCount {
+		t.Errorf("%d of %d files were fetched: %v", summary.DoneCount, fileCount, err)
+	}
+}
+
+func TestUnchangedFilesEndASeriesOfRefusals(t *testing.T) {
+	tasks := make([]Task, 4*maxConsecutiveOutages)
+	for index := range tasks {
+		tasks[index].Run = func(context.Context, func(int64)) (bool, error) {
+			if index%2 == 0 {
+				return true, nil
+			}
+			return false, &client.Error{StatusCode: http.StatusServiceUnavailable, Code: "upload_refused"}
+		}
+	}
+	if summary, _ := newTestBatch(t, Options{Parallelism: 1}, nil).Run(t.Context(), tasks); summary.RemainingCount != 0 {
+		t.Errorf("%d files were not tried", summary.RemainingCount)
+	}
+}
