@@ -46,6 +46,16 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		return err
 	}
 	selected, err := selectObjects(ctx, run.archive, source, isRecursive)
+	// A key that would be its own destination can be the result of an interrupted run for the prefix of that name.
+	if err == nil && isRecursive && !isPrefix(source) && isPrefix(destination) &&
+		source == (client.Name{Bucket: destination.Bucket, Key: destination.Key + path.Base(source.Key)}) {
+		source = makePrefix(source)
+		if !selected.isPrefix {
+			if remaining, listErr := selectObjects(ctx, run.archive, source, true); !errors.Is(listErr, client.ErrNotFound) {
+				selected, err = remaining, listErr
+			}
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -336,6 +336,6 @@ func TestNamesConditionalCopyOntoSourceKeepsConcurrentOverwrite(t *testing.T) {
 		return nil
 	}))(t)
 	c.expectObject("key", []byte("second"))
-	input := &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("key"), CopySource: new("archive/key"), IfMatch: new(`"other"`)}
+	input := &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("key"), CopySource: new("archive/key"), MetadataDirective: "REPLACE", IfMatch: new(`"other"`)}
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].CopyObject(t.Context(), input)), "PreconditionFailed")
 }

@@ -183,6 +183,10 @@ func (s *shard) recordIfCurrent(file *location, now time.Time) bool {
 func (s *shard) cacheLocation(file *location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.cacheLocationLocked(file)
+}
+
+func (s *shard) cacheLocationLocked(file *location) {
 	if !file.IsFromCatalog || s.reflectsDeletes(file) {
 		s.gateway.cache.putLocation(file)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,10 @@ const (
 	maxLocateCalls       = 512
 	locateCallTimeout    = time.Second
 	searchTimeout        = 5 * time.Second
+	// While a check of claims is running, those that arrived since get their own after claimHedgeDelay.
+	claimHedgeDelay = 100 * time.Millisecond
+	// A slow fetch from the holders that a search found repeats the search every searchRefreshInterval.
+	searchRefreshInterval = 5 * time.Second
 	// maxClaims bounds the peers that are heard about one file.
 	maxClaims = 128
 )
@@ -64,29 +69,44 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 
 	var claims []claim
 	var verified *location
-	isComplete, checkedCount := false, 0
-	for ctx.Err() == nil && !isComplete && (verified == nil || key.mode != lookupFast || len(pending.claims) > 0) {
+	// Checks run beside each other, so that no slow claimant holds up another's claim.
+	arrivals, results, hedges := pending.claims, make(chan *location, maxClaims), time.NewTicker(claimHedgeDelay)
+	defer hedges.Stop()
+	checkedCount, runningCount, isHedgeDue := 0, 0, false
+	for ctx.Err() == nil && (verified == nil || arrivals != nil && (key.mode != lookupFast || len(arrivals) > 0)) {
 		// Take every claim that has arrived before checking any, so that one fetch can hedge across them.
-		if len(pending.claims) == 0 && verified == nil && checkedCount < len(claims) {
-			verified, checkedCount = l.verifyClaims(ctx, shard, key.id, claims[checkedCount:]), len(claims)
-			continue
+		if unchecked := claims[checkedCount:]; verified == nil && len(arrivals) == 0 && len(unchecked) > 0 && (runningCount == 0 || isHedgeDue) {
+			checkedCount, runningCount, isHedgeDue = len(claims), runningCount+1, false
+			hedges.Reset(claimHedgeDelay)
+			l.gateway.startGoroutine(func() {
+				select {
+				case results <- l.verifyClaims(ctx, shard, key.id, unchecked):
+				case <-ctx.Done():
+				}
+			})
+		}
+		if arrivals == nil && runningCount == 0 {
+			break
 		}
 		select {
-		case next, ok := <-pending.claims:
-			isComplete = !ok
-			if ok && !shard.isDeleted(&location{File: fetch.File{ID: key.id, VolumeID: next.volumeID, Generation: next.generation}}) {
+		case next, ok := <-arrivals:
+			if !ok {
+				arrivals = nil
+			} else if !shard.isDeleted(&location{File: fetch.File{ID: key.id, VolumeID: next.volumeID, Generation: next.generation}}) {
 				claims = append(claims, next)
 			}
+		case result := <-results:
+			verified, runningCount = cmp.Or(verified, result), runningCount-1
+		case <-hedges.C:
+			isHedgeDue = true
 		case <-ctx.Done():
 		}
 	}
 	if verified == nil {
-		if verified = l.verifyClaims(ctx, shard, key.id, claims[checkedCount:]); verified == nil {
-			return nil
-		}
+		return nil
 	}
 	file := buildClaimedLocation(shard, key.id, claims, claim{volumeID: verified.VolumeID, size: verified.Size})
-	file.cacheVersion = cacheVersion
+	file.cacheVersion, file.Source = cacheVersion, file
 	return file
 }
 

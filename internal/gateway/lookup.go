@@ -151,7 +151,11 @@ func (file *location) refreshIfOld(now time.Time) {
 func (file *location) startRefresh(now time.Time, interval time.Duration) *pendingLookup {
 	pending := file.refresh.Load()
 	if pending == nil || now.Sub(pending.startedAt) > interval {
-		pending, _ = file.shard.joinLookup(lookupKey{file.ID, lookupFast})
+		mode := lookupFast
+		if !file.IsFromCatalog {
+			mode = lookupPeers
+		}
+		pending, _ = file.shard.joinLookup(lookupKey{file.ID, mode})
 		file.refresh.Store(pending)
 	}
 	return pending
@@ -159,7 +163,11 @@ func (file *location) startRefresh(now time.Time, interval time.Duration) *pendi
 
 // FindSuccessor implements fetch.File.Source. It does not wait.
 func (file *location) FindSuccessor() *fetch.File {
-	pending := file.startRefresh(time.Now(), silentLocationRefreshInterval)
+	interval := silentLocationRefreshInterval
+	if !file.IsFromCatalog {
+		interval = searchRefreshInterval
+	}
+	pending := file.startRefresh(time.Now(), interval)
 	select {
 	case <-pending.done:
 		if next := pending.result.file; pending.err == nil && hasNewHolders(next, file) && !file.shard.isDeleted(next) {
@@ -219,8 +227,19 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	if file == nil {
 		return resolution{}, fmt.Errorf("%w: no current copy was found", ErrUnavailable)
 	}
-	s.cacheLocation(file)
-	return resolution{file: file}, nil
+	return resolution{file: s.cacheUnconfirmedLocation(key.mode, file)}, nil
+}
+
+// cacheUnconfirmedLocation returns the location to use. The cached result of a search replaces that of a fast lookup:
+// the search may have ended during that lookup, and have followed the failure of the same location.
+func (s *shard) cacheUnconfirmedLocation(mode lookupMode, file *location) *location {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cached := s.getCachedLocation(file.ID); mode == lookupFast && cached != nil && !cached.IsFromCatalog && !s.isDeleted(cached) {
+		return cached
+	}
+	s.cacheLocationLocked(file)
+	return file
 }
 
 // catalogQuery is one lookup's requests to a shard's leader and replicas.

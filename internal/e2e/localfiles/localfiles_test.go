@@ -103,11 +103,16 @@ func TestGetFetchesAKeyThatEndsWithASlash(t *testing.T) {
 	c.expectFile("site/image", "site/image")
 }
 
-func TestMoveOfAPrefixCreatesNoKeyOfItsName(t *testing.T) {
-	c := startCluster(t, "album/album", "album/photo")
-	c.RequireCommand(cliutil.ExitUsage, "mv", "-r", "family/album", "family/")
-	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/album/", "family/")
+func TestRepeatedMoveOfAPrefixIgnoresTheKeyThatItMade(t *testing.T) {
+	// An interrupted run has moved album/album.
+	c := startCluster(t, "album", "album/photo", "a/b/a/b")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/album", "family/")
 	c.expectObject("family/photo", "album/photo")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/album", "family/")
+	c.expectObject("family/album", "album")
+	// A second run would move the new key a/b to b.
+	c.RequireCommand(cliutil.ExitUsage, "mv", "-r", "family/a/b", "family/")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/a/b/", "family/")
 }
 
 func TestPutKeepsADirectoryOfOnlyLinks(t *testing.T) {

@@ -41,7 +41,7 @@ type File struct {
 	DamagedHolders atomic.Uint64
 	// IsFromCatalog is false for a location that peers reported.
 	IsFromCatalog bool
-	// Source, if not nil, is polled while every holder is suspect. The fetch continues at a successor, which has new holders.
+	// Source, if not nil, is polled while every holder is suspect, or better ones may be missing. The fetch continues at a successor, which has new holders.
 	Source interface{ FindSuccessor() *File }
 }
 

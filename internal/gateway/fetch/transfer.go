@@ -23,6 +23,8 @@ const (
 	maxHolderAttempts   = 3
 	// Each successor restarts the holders' timeouts, so a transfer stays at its location after maxSuccessors.
 	maxSuccessors = 4
+	// A search ends with the first holder that delivers, so a transfer asks for the others after slowTransferTime.
+	slowTransferTime = 500 * time.Millisecond
 
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
@@ -135,7 +137,7 @@ func (t *transfer) run(ctx context.Context) error {
 	defer timer.Stop()
 	now := time.Now()
 	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
-		if t.followSuccessor() {
+		if t.followSuccessor(now) {
 			continue
 		}
 		if !t.planRequests(now) {
@@ -163,12 +165,12 @@ func (t *transfer) run(ctx context.Context) error {
 	return nil
 }
 
-// followSuccessor moves to a newer location if every holder is suspect, and reports whether it did.
-func (t *transfer) followSuccessor() bool {
-	for index := range t.holders {
-		if t.holders[index].Tier < health.TierSuspect {
-			return false
-		}
+// followSuccessor moves to a newer location if every holder is suspect, or if peers reported this one and the transfer
+// is slow. It reports whether it did.
+func (t *transfer) followSuccessor(now time.Time) bool {
+	mayLackHolders := !t.File.IsFromCatalog && now.Sub(t.startedAt) > slowTransferTime
+	if !mayLackHolders && slices.ContainsFunc(t.holders, func(h holder) bool { return h.Tier < health.TierSuspect }) {
+		return false
 	}
 	if t.File.Source == nil || t.successorCount == maxSuccessors {
 		return false
