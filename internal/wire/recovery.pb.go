@@ -603,7 +603,10 @@ type RecoverVolumeRequest struct {
 	// By generation, what the peers' marks show. It needs catalog version 3.
 	Marks map[uint64]*MarkSummary `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By generation, the SHA-256 of files and unconfirmed_files. It needs catalog version 3.
-	Sha256        map[uint64][]byte `protobuf:"bytes,9,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sha256 map[uint64][]byte `protobuf:"bytes,9,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Copies that a peer lists with an acknowledgement which no delete followed there. The leader sends this field alone,
+	// before it orders a removal, and gets the copies to keep in kept_files. It needs catalog version 3.
+	MarkedCopies  []*FileEntry `protobuf:"bytes,10,rep,name=marked_copies,json=markedCopies,proto3" json:"marked_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +700,13 @@ func (x *RecoverVolumeRequest) GetMarks() map[uint64]*MarkSummary {
 func (x *RecoverVolumeRequest) GetSha256() map[uint64][]byte {
 	if x != nil {
 		return x.Sha256
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetMarkedCopies() []*FileEntry {
+	if x != nil {
+		return x.MarkedCopies
 	}
 	return nil
 }
@@ -1895,7 +1905,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xec\x05\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xab\x06\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1905,7 +1915,9 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x06merges\x18\x06 \x03(\v2/.holdfast.wire.RecoverVolumeRequest.MergesEntryR\x06merges\x12E\n" +
 	"\x11unconfirmed_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\x10unconfirmedFiles\x12D\n" +
 	"\x05marks\x18\b \x03(\v2..holdfast.wire.RecoverVolumeRequest.MarksEntryR\x05marks\x12G\n" +
-	"\x06sha256\x18\t \x03(\v2/.holdfast.wire.RecoverVolumeRequest.Sha256EntryR\x06sha256\x1aO\n" +
+	"\x06sha256\x18\t \x03(\v2/.holdfast.wire.RecoverVolumeRequest.Sha256EntryR\x06sha256\x12=\n" +
+	"\rmarked_copies\x18\n" +
+	" \x03(\v2\x18.holdfast.wire.FileEntryR\fmarkedCopies\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
@@ -2069,25 +2081,26 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	35, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
 	31, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
 	32, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	35, // 10: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	17, // 11: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 12: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 13: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 14: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 15: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 16: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 17: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 18: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 19: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 20: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 21: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 22: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 23: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	35, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
+	35, // 11: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	17, // 12: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 13: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 14: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 15: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 16: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 17: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 18: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 19: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 20: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 21: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 22: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 23: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 24: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
