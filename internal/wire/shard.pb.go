@@ -740,8 +740,7 @@ type CommitUploadRequest struct {
 	Placements []uint32 `protobuf:"varint,5,rep,packed,name=placements,proto3" json:"placements,omitempty"`
 	// Identifies the name that will refer to the file; empty for an upload by hash.
 	Reference []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	// For an upload by hash, as in ChangeName. CodeConflict means that another attempt has stored the file, which was
-	// deleted since. It needs catalog version 3.
+	// For an upload by hash, as in ChangeName. It needs catalog version 3.
 	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -827,8 +826,10 @@ func (x *CommitUploadRequest) GetRequestKey() []byte {
 }
 
 type CommitUploadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Created bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
+	// True when another attempt of the request has stored the file, which was deleted since. This one changed nothing.
+	IsRepeated    bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +867,13 @@ func (*CommitUploadResponse) Descriptor() ([]byte, []int) {
 func (x *CommitUploadResponse) GetCreated() bool {
 	if x != nil {
 		return x.Created
+	}
+	return false
+}
+
+func (x *CommitUploadResponse) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -1840,9 +1848,11 @@ const file_wire_shard_proto_rawDesc = "" +
 	"placements\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\fR\treference\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
-	"requestKey\"0\n" +
+	"requestKey\"Q\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"\x7f\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\x12\x1f\n" +
+	"\vis_repeated\x18\x14 \x01(\bR\n" +
+	"isRepeated\"\x7f\n" +
 	"\x11GenerationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
