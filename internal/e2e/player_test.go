@@ -42,7 +42,7 @@ func TestPlayersDecodeEveryFrameOfPlayerLink(t *testing.T) {
 		"mpv":              {mpv + link, frames},
 		"mpv_seek":         {mpv + "--start=5 " + link, frames[len(frames)/2:]},
 		"ffmpeg":           {"ffmpeg -i " + link + " -f rawvideo -", frames},
-		"ffmpeg_reconnect": {"ffmpeg -reconnect 1 -user_agent player -i " + link + " -f rawvideo -", frames},
+		"ffmpeg_reconnect": {"ffmpeg -reconnect 1 -headers Sec-Fetch-Dest:video -i " + link + " -f rawvideo -", frames},
 	} {
 		t.Run(name, func(t *testing.T) {
 			command := strings.Fields(test.command)

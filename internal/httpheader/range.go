@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// PlayerParameter is the query parameter with which a client promises to ask for the rest of a shortened range.
+// PlayerParameter is the query parameter that permits shortened ranges for the players that IsPlayerRange knows.
 const PlayerParameter = "player"
 
 // Range is a part of a file.
@@ -58,17 +58,22 @@ func SelectRange(header string, size int64) (selected Range, status int) {
 
 // IsPlayerRange reports whether a request's "bytes=N-" may be answered with a prefix, since no body starts before all
 // of it is verified. RFC 9110, section 15.3.7, allows that, and media players request the rest. Download tools take
-// the response for the whole remainder, so only a browser's media element or the parameter player=true qualifies.
-// FFmpeg's programs stop at the prefix too, with exit code 0, so their default User-Agent never qualifies.
+// the response for the whole remainder, with exit code 0, and so do FFmpeg's programs. The evidence must therefore be
+// in the client's own headers: a URL can be passed on.
 func IsPlayerRange(request *http.Request) bool {
 	// Chromium's HTTP cache rewrites a player's "bytes=N-" to end at the next cached byte, or at the end of the file.
 	ranges, userAgent := request.Header.Get("Range"), request.UserAgent()
-	isOpenEnded := strings.HasSuffix(ranges, "-") || ranges != "" && strings.Contains(userAgent, "Chrome/")
-	if !isOpenEnded || strings.HasPrefix(userAgent, "Lavf/") {
+	isChromium := strings.Contains(userAgent, "Chrome/")
+	if ranges == "" || !strings.HasSuffix(ranges, "-") && !isChromium {
 		return false
 	}
-	destination := request.Header.Get("Sec-Fetch-Dest")
-	return destination == "video" || destination == "audio" || request.URL.Query().Get(PlayerParameter) == "true"
+	if destination := request.Header.Get("Sec-Fetch-Dest"); destination != "" {
+		return destination == "video" || destination == "audio"
+	}
+	// Over plain HTTP, only this value distinguishes Chromium's media element from its downloads.
+	isKnownPlayer := isChromium && request.Header.Get("Accept-Encoding") == "identity;q=1, *;q=0" ||
+		userAgent == "libmpv" || strings.HasPrefix(userAgent, "mpv ") || strings.Contains(userAgent, "LibVLC/")
+	return isKnownPlayer && request.URL.Query().Get(PlayerParameter) == "true"
 }
 
 // parseRange clamps one range to the file. The length of an unsatisfiable range is not positive.

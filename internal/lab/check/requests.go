@@ -54,6 +54,9 @@ func (w *Workload) sendWithContext(ctx context.Context, token, method, url, byte
 	if byteRange != "" {
 		httpRequest.Header.Set("Range", byteRange)
 	}
+	if httpRequest.URL.Query().Has("player") {
+		httpRequest.Header.Set("User-Agent", "libmpv")
+	}
 	response, err := w.transport.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, nil, err
