@@ -25,6 +25,8 @@ type group struct {
 	id     uint32
 	// leader is the member that answered last, or nil.
 	leader atomic.Pointer[member]
+	// hasConfirmedPosition reports that this process has received the position of a confirmed history.
+	hasConfirmedPosition atomic.Bool
 }
 
 // GetLeader returns a caller for a group's leader. A call follows redirects and tries the other members until ctx

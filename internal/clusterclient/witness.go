@@ -21,6 +21,7 @@ func (g *group) callAsWitness(ctx context.Context, primary *member, request link
 	shard := wire.GetGroupShard(g.id)
 	sent := &wire.WitnessReport{
 		Shard: shard, Position: store.getPosition(shard), GatewayAddress: g.client.options.GatewayAddress, Epoch: g.client.GetDirectory().GetEpoch(),
+		IsConfirmed: g.hasConfirmedPosition.Load(),
 	}
 	var err error
 	if request.Header, err = wire.AppendWitnessReport(request.Header, sent); err != nil {
@@ -36,6 +37,9 @@ func (g *group) callAsWitness(ctx context.Context, primary *member, request link
 	}
 	if position := received.GetPosition(); position != nil {
 		store.recordPosition(shard, sent.Position, position)
+		if received.IsConfirmed {
+			g.hasConfirmedPosition.Store(true)
+		}
 		if !slices.Contains(readMethodIDs, request.Method) {
 			store.waitForWrite()
 		}

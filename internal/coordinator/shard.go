@@ -89,7 +89,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
-		ListGateways: c.listGateways,
+		ListGateways: c.listGateways, Key: &c.config.Cluster.Key,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

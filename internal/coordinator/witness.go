@@ -68,7 +68,8 @@ func (c *coordinator) exchangePositions(handler link.Caller) link.CallerFunc {
 		}
 		response, err := handler.Call(ctx, request)
 		if err == nil {
-			response.Header, err = wire.AppendWitnessReport(response.Header, &wire.WitnessReport{Position: leader.GetPosition()})
+			report := &wire.WitnessReport{IsConfirmed: leader.IsHistoryConfirmed(), Position: leader.GetPosition()}
+			response.Header, err = wire.AppendWitnessReport(response.Header, report)
 		}
 		return response, err
 	}

@@ -40,6 +40,8 @@ func (d *daemon) newMux() *link.Mux {
 		return nil, d.store.DropVolume(request)
 	})
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
+	wire.ReadPosition.Handle(mux, d.handleReadPosition)
+	wire.StorePosition.Handle(mux, d.handleStorePosition)
 	wire.Inventory.Handle(mux, d.handleInventory)
 	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
 		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil

@@ -23,6 +23,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/roster"
@@ -58,6 +59,8 @@ type Config struct {
 	HasCatalogVersion func(version uint32) bool
 	// ListGateways returns the addresses of the registered gateways. With nil, the history needs no confirmation.
 	ListGateways func() []string
+	// Key authenticates the positions that peers keep. With nil, no peer is a witness.
+	Key *crypt.Key
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -110,7 +113,7 @@ func New(config Config) *Leader {
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
-	l.witnesses, l.Group, l.Network = newWitnessTable(config.ListGateways), guardedGroup{config.Group, l}, guardedNetwork{config.Network, l}
+	l.witnesses, l.Group, l.Network = newWitnessTable(config.ListGateways, config.Key != nil), guardedGroup{config.Group, l}, guardedNetwork{config.Network, l}
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
@@ -128,6 +131,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.raiseShardVersion(ctx)
 	close(l.hasStarted)
 	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
+	l.maintenance.tasks.Go(func() { l.runPeerWitnesses(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

@@ -85,7 +85,7 @@ func (h *historyMonitor) run(ctx context.Context) {
 	}
 }
 
-// recordRollback commits a rollback that a gateway's lostPosition shows or, if that is nil, the peers' packs.
+// recordRollback commits a rollback that a witness's lostPosition shows or, if that is nil, the peers' packs.
 func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.HistoryPosition) error {
 	// Peers that return late show the same rollback again, after which the operator may have opened the buckets.
 	isNew := lostPosition != nil || h.Shard.GetMeta().History.GetRollbackTimeMs() == 0
@@ -94,7 +94,7 @@ func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.
 	if err != nil {
 		return err
 	}
-	h.Logger.Error("the catalog went back in time; run holdfast recover", "reported_by_gateway", lostPosition != nil)
+	h.Logger.Error("the catalog went back in time; run holdfast recover", "has_lost_position", lostPosition != nil)
 	if len(result.ClosedBuckets) > 0 {
 		h.Logger.Error("public buckets were closed; open those that should be public with holdfast bucket set", "buckets", result.ClosedBuckets)
 	}
@@ -118,7 +118,7 @@ func (m *maintenance) cancelOrders() {
 	}
 }
 
-// checkPosition records a rollback if a gateway has seen a state that the shard has lost. position may be nil. isChecked
+// checkPosition records a rollback if a witness has seen a state that the shard has lost. position may be nil. isChecked
 // is false if the rollback cannot be recorded before every coordinator is upgraded.
 func (h *historyMonitor) checkPosition(position *wire.HistoryPosition) (isChecked bool, err error) {
 	term := h.waitForTerm()
@@ -157,7 +157,7 @@ func (h *historyMonitor) checkWatchPosition(ctx context.Context, request *wire.W
 	}
 	isChecked, err := h.checkPosition(position)
 	if isChecked && ctx.Value(witnessKey{}) == nil {
-		h.witnesses.countReport("", request.GatewayId, true)
+		h.witnesses.countReport(nil, request.GatewayId)
 	}
 	return err
 }

@@ -11,8 +11,11 @@ import (
 
 const (
 	// witnessReportTimeout is the time from a term's start during which a request waits for the history's confirmation.
+	// A later one waits for minConfirmationWait, in which the peers that have just connected are asked.
 	witnessReportTimeout = 2 * time.Second
-	// absentWitnessTimeout is how long the other gateways are awaited once half have reported a position.
+	minConfirmationWait  = 3 * unconfirmedRoundInterval
+	// absentWitnessTimeout is how long the other gateways are awaited once half have reported a position, and the other
+	// peers once one has answered.
 	absentWitnessTimeout = 30 * time.Second
 )
 
@@ -30,13 +33,16 @@ type witnessTable struct {
 	// anonymousIDs are the reporting gateways of earlier releases, which send no address.
 	anonymousIDs map[uint64]bool
 	// quorumTime is when half of the gateways had reported a position, or zero.
-	quorumTime time.Time
+	quorumTime        time.Time
+	hasEnoughGateways bool
+	// awaitsPeers is true while every report came from a gateway's disk, which may be as old as the coordinators'.
+	awaitsPeers bool
 }
 
-func newWitnessTable(listGateways func() []string) *witnessTable {
+func newWitnessTable(listGateways func() []string, hasPeerWitnesses bool) *witnessTable {
 	t := &witnessTable{
 		listGateways: listGateways, reportDeadline: time.Now().Add(witnessReportTimeout), confirmed: make(chan struct{}),
-		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{},
+		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{}, awaitsPeers: hasPeerWitnesses,
 	}
 	t.confirm = sync.OnceFunc(func() { close(t.confirmed) })
 	if listGateways == nil {
@@ -54,20 +60,21 @@ func (t *witnessTable) isConfirmed() bool {
 	}
 }
 
-// countReport follows the check of a gateway's position. address is empty for a gateway that only has gatewayID.
+// countReport follows the check of a gateway's position. report is nil for a gateway that only has gatewayID.
 // Every gateway repeats its report each second, so the timeout needs no timer.
-func (t *witnessTable) countReport(address string, gatewayID uint64, hasPosition bool) {
+func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64) {
 	if t.isConfirmed() {
 		return
 	}
 	addresses := t.listGateways()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if address == "" {
+	t.awaitsPeers = t.awaitsPeers && !report.GetIsConfirmed()
+	if report == nil {
 		t.anonymousIDs[gatewayID] = true
-	} else if _, hasReported := t.hasPosition[address]; !hasReported {
+	} else if _, hasReported := t.hasPosition[report.GatewayAddress]; !hasReported {
 		// Later reports only repeat what this term told the gateway.
-		t.hasPosition[address] = hasPosition
+		t.hasPosition[report.GatewayAddress] = report.Position != nil
 	}
 	reportCount, positionCount := len(t.anonymousIDs), len(t.anonymousIDs)
 	for _, registered := range addresses {
@@ -80,17 +87,27 @@ func (t *witnessTable) countReport(address string, gatewayID uint64, hasPosition
 	if t.quorumTime.IsZero() && 2*positionCount >= len(addresses) {
 		t.quorumTime = time.Now()
 	}
-	if reportCount >= len(addresses) || !t.quorumTime.IsZero() && time.Since(t.quorumTime) >= absentWitnessTimeout {
+	t.hasEnoughGateways = reportCount >= len(addresses) || !t.quorumTime.IsZero() && time.Since(t.quorumTime) >= absentWitnessTimeout
+	if t.hasEnoughGateways && !t.awaitsPeers {
 		t.confirm()
 	}
 }
 
-// requireConfirmation fails with CodeUnavailable unless the history is confirmed by reportDeadline, or by now.
+// countPeerReports follows the check of enough peers' positions.
+func (t *witnessTable) countPeerReports() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.awaitsPeers = false; t.hasEnoughGateways {
+		t.confirm()
+	}
+}
+
+// requireConfirmation fails with CodeUnavailable unless the history is confirmed within a short wait.
 func (t *witnessTable) requireConfirmation() error {
 	if !t.isConfirmed() {
 		select {
 		case <-t.confirmed:
-		case <-time.After(time.Until(t.reportDeadline)):
+		case <-time.After(max(time.Until(t.reportDeadline), minConfirmationWait)):
 		}
 	}
 	if t.isConfirmed() {
@@ -102,6 +119,9 @@ func (t *witnessTable) requireConfirmation() error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.hasEnoughGateways {
+		return link.Errorf(link.CodeUnavailable, "every server restarted, and too few peers have confirmed that the catalog lost nothing; wait for them to connect")
+	}
 	return link.Errorf(link.CodeUnavailable,
 		"the coordinators restarted, and %d of %d gateways have confirmed that the catalog lost nothing; start the others, or remove them with holdfast gateways remove",
 		len(t.hasPosition)+len(t.anonymousIDs), len(addresses))
@@ -115,7 +135,7 @@ type witnessKey struct{}
 func (l *Leader) CheckWitness(ctx context.Context, report *wire.WitnessReport) (context.Context, error) {
 	isChecked, err := l.history.checkPosition(report.Position)
 	if isChecked {
-		l.witnesses.countReport(report.GatewayAddress, 0, report.Position != nil)
+		l.witnesses.countReport(report, 0)
 	}
 	return context.WithValue(ctx, witnessKey{}, true), err
 }
@@ -126,7 +146,7 @@ func (l *Leader) ConfirmHistory() { l.witnesses.confirm() }
 // IsHistoryConfirmed reports whether the term's history is confirmed.
 func (l *Leader) IsHistoryConfirmed() bool { return l.witnesses.isConfirmed() }
 
-// WaitForConfirmation reports whether the history is confirmed, for which it waits only at the start of the term.
+// WaitForConfirmation reports whether the history is confirmed, after a short wait.
 func (l *Leader) WaitForConfirmation() bool { return l.witnesses.requireConfirmation() == nil }
 
 // mayLackNames reports whether a name that the shard lacks may have been acknowledged.

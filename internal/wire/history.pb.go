@@ -157,7 +157,10 @@ type WitnessReport struct {
 	GatewayAddress string `protobuf:"bytes,2,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
 	Epoch          uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a request, the shard that it addresses.
-	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	// In a response, that the leader's history is confirmed. In a request, that the gateway has had such a response since
+	// its start, so that its position is not merely that of a disk which may be old too.
+	IsConfirmed   bool `protobuf:"varint,5,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +223,120 @@ func (x *WitnessReport) GetShard() uint32 {
 	return 0
 }
 
+func (x *WitnessReport) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+// PeerPosition reads or replaces the position that a peer keeps for a shard.
+type PeerPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A MAC and an encoded TimedPosition, which the peer does not interpret. Empty if it has none.
+	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerPosition) Reset() {
+	*x = PeerPosition{}
+	mi := &file_wire_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerPosition) ProtoMessage() {}
+
+func (x *PeerPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
+func (*PeerPosition) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PeerPosition) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type TimedPosition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *HistoryPosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The leader's Unix time.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimedPosition) Reset() {
+	*x = TimedPosition{}
+	mi := &file_wire_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimedPosition) ProtoMessage() {}
+
+func (x *TimedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimedPosition.ProtoReflect.Descriptor instead.
+func (*TimedPosition) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TimedPosition) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *TimedPosition) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // ShareConfirmationRequest asks a voter whether its process has known the shard's history to be confirmed.
 type ShareConfirmationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +349,7 @@ type ShareConfirmationRequest struct {
 
 func (x *ShareConfirmationRequest) Reset() {
 	*x = ShareConfirmationRequest{}
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +361,7 @@ func (x *ShareConfirmationRequest) String() string {
 func (*ShareConfirmationRequest) ProtoMessage() {}
 
 func (x *ShareConfirmationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +374,7 @@ func (x *ShareConfirmationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareConfirmationRequest.ProtoReflect.Descriptor instead.
 func (*ShareConfirmationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShareConfirmationRequest) GetShard() uint32 {
@@ -283,7 +400,7 @@ type ShareConfirmationResponse struct {
 
 func (x *ShareConfirmationResponse) Reset() {
 	*x = ShareConfirmationResponse{}
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +412,7 @@ func (x *ShareConfirmationResponse) String() string {
 func (*ShareConfirmationResponse) ProtoMessage() {}
 
 func (x *ShareConfirmationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +425,7 @@ func (x *ShareConfirmationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareConfirmationResponse.ProtoReflect.Descriptor instead.
 func (*ShareConfirmationResponse) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShareConfirmationResponse) GetHasConfirmedHistory() bool {
@@ -335,7 +452,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +464,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +477,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -416,7 +533,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +545,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +558,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -534,7 +651,7 @@ type BeginRollback struct {
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +663,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +676,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -592,7 +709,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +721,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +734,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -666,7 +783,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +795,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +808,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_wire_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -721,7 +838,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +850,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +863,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{10}
+	return file_wire_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -782,12 +899,19 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\x12%\n" +
 	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"F\n" +
 	"\rWitnessFields\x125\n" +
-	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\xa0\x01\n" +
+	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\xc3\x01\n" +
 	"\rWitnessReport\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12'\n" +
 	"\x0fgateway_address\x18\x02 \x01(\tR\x0egatewayAddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\"\\\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\x12!\n" +
+	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"<\n" +
+	"\fPeerPosition\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"d\n" +
+	"\rTimedPosition\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\\\n" +
 	"\x18ShareConfirmationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\"O\n" +
@@ -838,35 +962,38 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_history_proto_goTypes = []any{
 	(*HistoryPosition)(nil),           // 0: holdfast.wire.HistoryPosition
 	(*WitnessFields)(nil),             // 1: holdfast.wire.WitnessFields
 	(*WitnessReport)(nil),             // 2: holdfast.wire.WitnessReport
-	(*ShareConfirmationRequest)(nil),  // 3: holdfast.wire.ShareConfirmationRequest
-	(*ShareConfirmationResponse)(nil), // 4: holdfast.wire.ShareConfirmationResponse
-	(*ShardHistory)(nil),              // 5: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),            // 6: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),             // 7: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil),          // 8: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),           // 9: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),            // 10: holdfast.wire.RecoveryStatus
-	nil,                               // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*PeerPosition)(nil),              // 3: holdfast.wire.PeerPosition
+	(*TimedPosition)(nil),             // 4: holdfast.wire.TimedPosition
+	(*ShareConfirmationRequest)(nil),  // 5: holdfast.wire.ShareConfirmationRequest
+	(*ShareConfirmationResponse)(nil), // 6: holdfast.wire.ShareConfirmationResponse
+	(*ShardHistory)(nil),              // 7: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),            // 8: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),             // 9: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),          // 10: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),           // 11: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),            // 12: holdfast.wire.RecoveryStatus
+	nil,                               // 13: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WitnessFields.report:type_name -> holdfast.wire.WitnessReport
 	0,  // 1: holdfast.wire.WitnessReport.position:type_name -> holdfast.wire.HistoryPosition
-	7,  // 2: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	8,  // 3: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	9,  // 4: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 5: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	5,  // 6: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	11, // 7: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	0,  // 2: holdfast.wire.TimedPosition.position:type_name -> holdfast.wire.HistoryPosition
+	9,  // 3: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	10, // 4: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	11, // 5: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 6: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	7,  // 7: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	13, // 8: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -874,7 +1001,7 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[6].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[8].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
@@ -886,7 +1013,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

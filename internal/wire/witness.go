@@ -11,6 +11,12 @@ import (
 // ShareConfirmation is served by every coordinator, to the leaders of its shards.
 var ShareConfirmation = link.Method[ShareConfirmationRequest, ShareConfirmationResponse]{ID: 137, Name: "ShareConfirmation"}
 
+// Methods that a peer serves as a witness.
+var (
+	ReadPosition  = link.Method[PeerPosition, PeerPosition]{ID: 146, Name: "ReadPosition"}
+	StorePosition = link.Method[PeerPosition, Empty]{ID: 147, Name: "StorePosition"}
+)
+
 // AppendWitnessReport returns a copy of an encoded message that also has report.
 func AppendWitnessReport(message []byte, report *WitnessReport) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(slices.Clip(message), &WitnessFields{Report: report})

@@ -4,8 +4,10 @@ package rollback
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -81,6 +83,17 @@ func (c *testCluster) waitForStatus(expected, gatewayIndex int, path string, hea
 	c.WaitUntil(func() error { return c.checkStatus(expected, gatewayIndex, http.MethodGet, path, headers...) })
 }
 
+func (c *testCluster) waitForRecordedRollback() {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		status, err := wire.GetRecoveryStatus.Call(c.T.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.ShardRequest{})
+		if err == nil && !status.History.MayLackNames {
+			return fmt.Errorf("the shard's history is {%v}; expected a rollback", status.History)
+		}
+		return err
+	})
+}
+
 // A second name leaves no trace on the peers, and the gateway is killed right after it has acknowledged the name.
 func TestRestartedGatewayRevealsLostName(t *testing.T) {
 	c := startCluster(t, 1, 1)
@@ -95,6 +108,39 @@ func TestRestartedGatewayRevealsLostName(t *testing.T) {
 	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
 	c.RequireOperatorCommand(cliutil.ExitDegraded, nil, "fsck")
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
+}
+
+func TestPeersRevealOldDisksOfEveryServer(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	content := c.RequireStatus(http.StatusOK, http.MethodGet, originalPath, nil).Body
+	servers, peers := slices.Concat(c.coordinators, c.gateways), c.ListNodes(localcluster.RolePeer)
+	c.ApplyToNodes(c.KillNode, slices.Concat(servers, peers)...)
+	restoreDisks := c.CopyDisks(servers...)
+	getPositionsPath := func(peer string) string { return filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-positions") }
+	for _, peer := range peers {
+		c.Require(os.RemoveAll(getPositionsPath(peer)))
+	}
+	c.ApplyToNodes(c.StartNode, slices.Concat(servers, peers)...)
+	c.RequireStatus(http.StatusOK, http.MethodPut, copyPath+"?copy_from=family/original", nil)
+	for _, peer := range peers {
+		c.WaitUntil(func() error {
+			record, err := os.ReadFile(getPositionsPath(peer))
+			if len(record) == 0 {
+				return errors.Join(err, fmt.Errorf("%s has no position", peer))
+			}
+			return nil
+		})
+	}
+	c.ApplyToNodes(c.KillNode, peers...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, servers...)
+	c.waitForStatus(http.StatusOK, 0, bucketPath+"/metadata/original")
+
+	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
+	c.ApplyToNodes(c.StartNode, peers...)
+	c.waitForRecordedRollback()
 	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
 }
 
@@ -118,13 +164,7 @@ func TestOnlyWitnessOfLostNameIsAwaited(t *testing.T) {
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
 	c.ApplyToNodes(c.StartNode, c.gateways[1:]...)
-	c.waitForStatus(http.StatusOK, 1, bucketPath)
-	c.WaitUntil(func() error {
-		if result := c.RunCommand("fsck", "--cluster-file", c.Manifest().ClusterFile); result.ExitCode != cliutil.ExitDegraded {
-			return fmt.Errorf("fsck has exit code %d, expected %d", result.ExitCode, cliutil.ExitDegraded)
-		}
-		return nil
-	})
+	c.waitForRecordedRollback()
 }
 
 // With two of three gateways down, only the coordinators that kept running can confirm the new leader's history.
