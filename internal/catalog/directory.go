@@ -17,6 +17,7 @@ func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) 
 	next := proto.CloneOf(t.directory)
 	if next.HasCatalogVersion(wire.CatalogVersion3) {
 		next.RecordRevocations(request)
+		next.EpochTimeMs = max(next.EpochTimeMs, request.RaiseEpochTimeMs)
 	}
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
 	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)

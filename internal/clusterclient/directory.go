@@ -142,7 +142,7 @@ func (c *Client) getWatchError() error {
 // selectDirectory returns the directory to follow, which is current unless a watcher has a better one.
 //
 // Another epoch replaces the current one only when a majority of its own coordinators report it, and never if it is
-// earlier. So a coordinator that starts with a disk from before a restore changes nothing. The epochs of earlier releases
+// earlier. So a coordinator that starts with a disk from before a restore changes nothing. Before catalog version 3 epochs
 // have no order, so those coordinators must also outnumber the ones that report the current epoch or have yet to answer.
 func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wire.Directory {
 	for _, address := range slices.Sorted(maps.Keys(watchers)) {

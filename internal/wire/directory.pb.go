@@ -266,8 +266,8 @@ type Directory struct {
 	CatalogVersion uint32 `protobuf:"varint,11,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// These invitations admit no new peer. Their peers stay.
 	ClosedInvitationIds []uint64 `protobuf:"fixed64,12,rep,packed,name=closed_invitation_ids,json=closedInvitationIds,proto3" json:"closed_invitation_ids,omitempty"`
-	// Orders the epochs: a restore's Unix time, above that of every epoch which it knows. Zero after init, and after a
-	// restore by an earlier release.
+	// Orders the epochs: a restore's Unix time, above that of every epoch which it knows. Zero after init. A restore by
+	// an earlier release gets its time at catalog version 3.
 	EpochTimeMs int64 `protobuf:"varint,40,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
 	// The credentials that were revoked, and how often each peer and invitation was readmitted, at catalog version 3.
 	// With them, a revocation that a rollback lost can be told from one that was undone.
@@ -729,8 +729,10 @@ type UpdateDirectoryRequest struct {
 	// A directory of a lost history. The root group adopts its revocations and, within one epoch, exceeds its version.
 	// It needs catalog version 3.
 	MergeDirectory *Directory `protobuf:"bytes,41,opt,name=merge_directory,json=mergeDirectory,proto3" json:"merge_directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The new Directory.epoch_time_ms. A lower value has no effect. It needs catalog version 3.
+	RaiseEpochTimeMs int64 `protobuf:"varint,42,opt,name=raise_epoch_time_ms,json=raiseEpochTimeMs,proto3" json:"raise_epoch_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -873,6 +875,13 @@ func (x *UpdateDirectoryRequest) GetMergeDirectory() *Directory {
 		return x.MergeDirectory
 	}
 	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetRaiseEpochTimeMs() int64 {
+	if x != nil {
+		return x.RaiseEpochTimeMs
+	}
+	return 0
 }
 
 // Redundancy has new values for these fields of Settings. An absent field keeps its value, and a lower one is refused.
@@ -1231,7 +1240,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9b\x06\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xca\x06\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1250,7 +1259,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0freadmit_peer_id\x18\f \x01(\x06R\rreadmitPeerId\x122\n" +
 	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\x12D\n" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
-	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\"~\n" +
+	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
+	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
