@@ -61,7 +61,7 @@ func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          zeroFillingFS{markerOrderingFS{h.config.filesystem}},
 		Cache:                       h.cache,
-		Logger:                      libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")},
+		Logger:                      pebbleLogger{libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")}},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
@@ -78,13 +78,21 @@ func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 	return options
 }
 
+// database is a replica's open database.
+type database struct {
+	*pebble.DB
+	monitor *storageMonitor
+}
+
 // openDatabase opens or creates a replica's database and checks its format version.
-func (h *Host) openDatabase(groupID uint32) (*pebble.DB, error) {
+func (h *Host) openDatabase(groupID uint32) (*database, error) {
 	path := h.getPath(groupID, databaseSuffix)
 	if err := h.checkManifestMarker(path); err != nil {
 		return nil, fmt.Errorf("opening database %s: %w", path, err)
 	}
-	db, err := pebble.Open(path, h.newDatabaseOptions(groupID))
+	options, monitor := h.newDatabaseOptions(groupID), &storageMonitor{ctx: h.ctx, logger: h.config.Logger.With("group", groupID)}
+	monitor.observe(options)
+	db, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, fmt.Errorf("opening database %s: %w", path, err)
 	}
@@ -97,7 +105,8 @@ func (h *Host) openDatabase(groupID uint32) (*pebble.DB, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening database %s: %w", path, err), db.Close())
 	}
-	return db, nil
+	monitor.isOpen.Store(true)
+	return &database{db, monitor}, nil
 }
 
 // readValue returns a copy of the value of a one-byte key, or nil if the key is absent.

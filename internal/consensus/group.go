@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -47,6 +48,7 @@ type Group struct {
 	id           uint32
 	logger       *slog.Logger
 	db           *pebble.DB
+	monitor      *storageMonitor
 	stateMachine StateMachine
 	replica      *replica
 
@@ -65,9 +67,10 @@ type Group struct {
 	databaseMutex sync.RWMutex
 	isClosed      bool
 
-	statusMutex sync.Mutex
-	status      Status
-	isConfirmed atomic.Bool
+	statusMutex   sync.Mutex
+	status        Status
+	isConfirmed   atomic.Bool
+	storageStatus atomic.Pointer[storageStatus]
 
 	queueMutex                 sync.Mutex
 	queuedProposals            []*request
@@ -85,9 +88,9 @@ type request struct {
 	done    chan struct{}
 }
 
-func newGroup(host *Host, id uint32, db *pebble.DB, trustDisk bool) (*Group, error) {
+func newGroup(host *Host, id uint32, db *database, trustDisk bool) (*Group, error) {
 	g := &Group{
-		host: host, id: id, db: db,
+		host: host, id: id, db: db.DB, monitor: db.monitor,
 		logger:       host.config.Logger.With("group", id),
 		stateMachine: host.config.NewStateMachine(id),
 		inbox:        make(chan inboundMessage, inboxCapacity),
@@ -98,10 +101,11 @@ func newGroup(host *Host, id uint32, db *pebble.DB, trustDisk bool) (*Group, err
 	if g.replica, err = newReplica(g, trustDisk); err != nil {
 		return nil, err
 	}
-	if err := g.stateMachine.Load(db); err != nil {
+	if err := g.stateMachine.Load(g.db); err != nil {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(host.ctx)
+	g.storageStatus.Store(&storageStatus{checkedAt: time.Now()})
 	g.replica.publishStatus()
 	return g, nil
 }

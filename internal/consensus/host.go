@@ -133,7 +133,7 @@ func (h *Host) openGroups() (err error) {
 	if err != nil {
 		return fmt.Errorf("reading directory %s: %w", h.config.Directory, err)
 	}
-	unstarted := map[uint32]*pebble.DB{}
+	unstarted := map[uint32]*database{}
 	defer func() {
 		for _, db := range unstarted {
 			err = errors.Join(err, db.Close())
@@ -229,7 +229,7 @@ func (h *Host) createGroup(groupID uint32, initialize func(*pebble.DB) error) (*
 		return nil, err
 	}
 	if initialize != nil {
-		if err := initialize(db); err != nil {
+		if err := initialize(db.DB); err != nil {
 			return nil, errors.Join(err, db.Close(), h.deleteDatabase(groupID))
 		}
 	}
@@ -237,7 +237,7 @@ func (h *Host) createGroup(groupID uint32, initialize func(*pebble.DB) error) (*
 }
 
 // startGroup takes ownership of db. The caller holds lifecycleMutex.
-func (h *Host) startGroup(groupID uint32, db *pebble.DB, trustDisk bool) (*Group, error) {
+func (h *Host) startGroup(groupID uint32, db *database, trustDisk bool) (*Group, error) {
 	group, err := newGroup(h, groupID, db, trustDisk)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())

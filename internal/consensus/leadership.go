@@ -29,9 +29,7 @@ type leadership struct {
 	// readRound counts the batches of unconfirmedReads, so that a late answer for one cannot confirm the next.
 	readRound uint64
 
-	// commitHistory has the commit index at the latest heartbeats, oldest first.
-	commitHistory    [maxLagHeartbeats]uint64
-	nextTransferTime time.Time
+	startTime time.Time
 }
 
 type requestBatch struct {
@@ -41,9 +39,9 @@ type requestBatch struct {
 
 func (r *replica) beginLeadership() {
 	ctx, cancel := context.WithCancel(r.ctx)
-	r.leadership = &leadership{term: r.getTerm(), cancel: cancel, nextTransferTime: time.Now().Add(firstTransferDelay)}
-	for i := range r.leadership.commitHistory {
-		r.leadership.commitHistory[i] = r.log.applied.index
+	r.leadership = &leadership{term: r.getTerm(), cancel: cancel, startTime: time.Now()}
+	for i := range r.commitHistory {
+		r.commitHistory[i] = r.log.applied.index
 	}
 	r.logger.Info("leadership acquired", "term", r.getTerm())
 	r.publishStatus()

@@ -10,6 +10,13 @@ import (
 // require that a fatal call does not return.
 type libraryLogger struct{ logger *slog.Logger }
 
+// pebbleLogger ends the process at a fatal call, which reports a failure of the storage.
+type pebbleLogger struct{ libraryLogger }
+
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	abortProcess(l.logger, fmt.Errorf(format, args...))
+}
+
 func (l libraryLogger) logFormatted(level slog.Level, format string, args []any) {
 	if l.logger.Enabled(context.Background(), level) {
 		l.logger.Log(context.Background(), level, fmt.Sprintf(format, args...))

@@ -143,30 +143,26 @@ func (r *replica) resetProgress(address string) {
 	}
 }
 
-// reconcileMembership takes the leader's next step toward the intended membership, or away from a stalled disk.
-// It runs once per heartbeat.
+// reconcileMembership takes the leader's next step toward the intended membership, or away from faulty storage. It runs
+// once per heartbeat. A replica whose disk stalls as it is elected is Raft's leader without ever having a leadership.
 func (r *replica) reconcileMembership() {
-	if r.leadership == nil {
-		return
-	}
-	history := &r.leadership.commitHistory
-	copy(history[:], history[1:])
-	history[len(history)-1] = r.log.hardState.GetCommit()
-	if r.node.BasicStatus().LeadTransferee != raft.None {
+	copy(r.commitHistory[:], r.commitHistory[1:])
+	r.commitHistory[len(r.commitHistory)-1] = r.log.hardState.GetCommit()
+	if r.softState.RaftState != raft.StateLeader || r.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	var step membershipStep
-	// A transfer helps only if the others commit without this disk. If all disks are slow, it would abort every write.
-	if intended := r.intendedMembership.Load(); r.writer.isStalled() && history[0] > r.log.applied.index {
-		step = planLeadershipTransfer(r.log.membership.Voters, r.address, r.findHealthyMembers())
-	} else if intended != nil && len(r.log.pendingMemberships) == 0 {
-		step = planMembershipStep(r.log.membership, intended, r.address, r.findHealthyMembers())
+	if r.mustStepDown() {
+		step = r.planTransfer(r.log.membership.Voters)
+	}
+	if step.kind == stepNone {
+		step = r.planIntendedStep()
 	}
 	switch step.kind {
 	case stepNone:
 	case stepTransferLeadership:
-		if time.Now().After(r.leadership.nextTransferTime) {
-			r.leadership.nextTransferTime = time.Now().Add(transferRetryInterval)
+		if r.transferTerm != r.getTerm() || time.Now().After(r.nextTransferTime) {
+			r.transferTerm, r.nextTransferTime = r.getTerm(), time.Now().Add(transferRetryInterval)
 			r.node.TransferLeader(computeMemberID(step.address))
 		}
 	default:
@@ -176,9 +172,28 @@ func (r *replica) reconcileMembership() {
 	}
 }
 
+// planIntendedStep returns the leader's next step toward the intended membership and its preferred leader.
+func (r *replica) planIntendedStep() membershipStep {
+	intended := r.intendedMembership.Load()
+	if r.leadership == nil || intended == nil || len(r.log.pendingMemberships) > 0 {
+		return membershipStep{}
+	}
+	step := planMembershipStep(r.log.membership, intended, r.address, r.findHealthyMembers())
+	switch {
+	case step.kind != stepTransferLeadership:
+		return step
+	case time.Since(r.leadership.startTime) < firstTransferDelay:
+		return membershipStep{}
+	case isVoter(intended, r.address):
+		return r.planTransfer([]string{step.address})
+	default:
+		return r.planTransfer(intended.Voters)
+	}
+}
+
 func (r *replica) findHealthyMembers() map[string]bool {
 	isHealthy := map[string]bool{r.address: true}
-	requiredIndex := max(r.leadership.commitHistory[0], r.log.membership.Index)
+	requiredIndex := max(r.commitHistory[0], r.log.membership.Index)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := r.contacts[id]
 		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering && member.appliedIndex >= requiredIndex {

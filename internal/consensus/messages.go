@@ -16,10 +16,11 @@ type contact struct {
 	// acknowledged is the last append that this replica acknowledged to the contact since the contact's last heartbeat.
 	acknowledged entryID
 	// The other fields are from the contact's latest message.
-	heardAt      time.Time
-	incarnation  uint64
-	appliedIndex uint64
-	isRecovering bool
+	heardAt         time.Time
+	incarnation     uint64
+	appliedIndex    uint64
+	isRecovering    bool
+	hasStorageFault bool
 }
 
 // inboundMessage is a message from sender. A nil message reports that sender is unreachable.
@@ -60,7 +61,7 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 		r.resetProgress(sender.address)
 	}
 	sender.heardAt, sender.incarnation = time.Now(), envelope.Incarnation
-	sender.appliedIndex, sender.isRecovering = envelope.AppliedIndex, envelope.Recovering
+	sender.appliedIndex, sender.isRecovering, sender.hasStorageFault = envelope.AppliedIndex, envelope.Recovering, envelope.HasStorageFault
 	if !r.recovery.allowsMessage(message) {
 		return nil
 	}
@@ -115,7 +116,8 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 			receiver.acknowledged = acknowledged
 		}
 	case raftpb.MsgPreVote:
-		if !r.recovery.isComplete {
+		// A candidate wins on the others' votes before its own is synced, and would then lead without serving.
+		if !r.recovery.isComplete || r.writer.isStalled() {
 			return
 		}
 	case raftpb.MsgPreVoteResp:
@@ -131,6 +133,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		MembershipIndex: r.log.membership.GetIndex(),
 		AppliedIndex:    r.log.applied.index,
 		Recovering:      !r.recovery.isComplete,
+		HasStorageFault: r.hasStorageFault(),
 	}
 	if !r.host.transport.send(receiver.address, envelope, message) {
 		r.node.ReportUnreachable(message.GetTo())

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 )
@@ -18,7 +16,7 @@ const addressFileName = "address"
 
 // claimDirectory returns CodeConflict if databases, which all have state, belong to another address. A replica that
 // started under it would find itself in no membership, and delete its database. Otherwise it records the host's address.
-func (h *Host) claimDirectory(databases map[uint32]*pebble.DB) error {
+func (h *Host) claimDirectory(databases map[uint32]*database) error {
 	path := h.config.filesystem.PathJoin(h.config.Directory, addressFileName)
 	content, err := readFile(h.config.filesystem, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -35,7 +33,7 @@ func (h *Host) claimDirectory(databases map[uint32]*pebble.DB) error {
 	}
 	// Earlier releases wrote no address file, so only the memberships show the owner.
 	for groupID, db := range databases {
-		log, err := loadLog(db)
+		log, err := loadLog(db.DB)
 		if err != nil {
 			return fmt.Errorf("opening group %d: %w", groupID, err)
 		}

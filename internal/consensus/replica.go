@@ -41,6 +41,11 @@ type replica struct {
 	writer     worker[writeTask, error]
 	applier    worker[*raftpb.Message, applyResult]
 	leadership *leadership // nil unless the replica leads and has applied an entry of its term
+	// commitHistory has the commit index at the latest heartbeats, oldest first.
+	commitHistory [maxLagHeartbeats]uint64
+	// nextTransferTime delays the repetition of a leadership transfer that was started in transferTerm.
+	nextTransferTime time.Time
+	transferTerm     uint64
 	// leadDone is closed when the latest call of Config.Lead has returned.
 	leadDone chan struct{}
 	recovery recovery
@@ -160,6 +165,7 @@ func (r *replica) handleTick() {
 	}
 	r.startSurveyIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
+		r.checkStorage()
 		r.campaignAtStart()
 		r.requestReadIndex()
 		r.reconcileMembership()

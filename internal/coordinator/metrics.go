@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -41,7 +42,7 @@ func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// serveMetrics serves /metrics, and /healthz, which is 200 while every replica is current and knows its leader.
+// serveMetrics serves /metrics, and /healthz, which is 200 while every replica is current, knows its leader and can use its disk.
 func (c *coordinator) serveMetrics(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(c.collectGroupMetrics), collectors.NewGoCollector(),
@@ -50,6 +51,12 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		groups := c.host.ListGroups()
+		for _, group := range groups {
+			if fault := group.GetStorageFault(); fault != nil {
+				http.Error(writer, fmt.Sprintf("the replica of group %d has a storage fault: %v", group.ID(), fault), http.StatusServiceUnavailable)
+				return
+			}
+		}
 		isReady := len(groups) > 0 && c.getRoster() != nil
 		for _, group := range groups {
 			status := group.GetStatus()

@@ -16,3 +16,14 @@ func TestPeerUnitReturnsErrorForFilteredSystemCalls(t *testing.T) {
 		t.Error("the unit sets SystemCallFilter without SystemCallErrorNumber")
 	}
 }
+
+// The Go runtime ends a process with exit code 2 after a panic or a fatal error, such as a lack of memory.
+func TestUnitsRestartAfterEveryFailure(t *testing.T) {
+	for _, role := range []string{"coordinator", "gateway", "peer"} {
+		unit, err := os.ReadFile("../../deploy/holdfast-" + role + ".service")
+		testutil.RequireNoError(t, err)
+		if text := string(unit); !strings.Contains(text, "\nRestart=on-failure\n") || strings.Contains(text, "\nRestartPreventExitStatus=") {
+			t.Errorf("the %s's unit is not restarted after every failure", role)
+		}
+	}
+}

@@ -202,6 +202,8 @@ type Envelope struct {
 	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	AppliedIndex    uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Recovering      bool   `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The replica cannot read or write its database, so the leadership is not transferred to it.
+	HasStorageFault bool `protobuf:"varint,7,opt,name=has_storage_fault,json=hasStorageFault,proto3" json:"has_storage_fault,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Envelope) GetAppliedIndex() uint64 {
 func (x *Envelope) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *Envelope) GetHasStorageFault() bool {
+	if x != nil {
+		return x.HasStorageFault
 	}
 	return false
 }
@@ -646,7 +655,7 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.holdfast.consensus.EntryIDR\x05entry\x12>\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1e.holdfast.consensus.MembershipR\n" +
-	"membership\"\xd1\x01\n" +
+	"membership\"\xfd\x01\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12 \n" +
@@ -655,7 +664,8 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x01(\bR\n" +
-	"recovering\"d\n" +
+	"recovering\x12*\n" +
+	"\x11has_storage_fault\x18\a \x01(\bR\x0fhasStorageFault\"d\n" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
