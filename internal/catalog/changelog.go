@@ -159,6 +159,22 @@ func (l *changeLog) recordRequest(requestKey []byte, result *wire.NameResult) {
 	}
 }
 
+// commitUploadOnce keeps a further attempt of an upload by hash from creating its file again after a delete.
+func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Result {
+	if len(command.RequestKey) == 0 {
+		return t.commitUpload(command)
+	}
+	log := t.openChangeLog(true)
+	if first := log.findRequest(command.RequestKey); first != nil && t.readFile(command.FileId).State != catalogpb.FileRecord_STATE_COMMITTED {
+		return Result{Name: first}
+	}
+	result := t.commitUpload(command)
+	if result.Err == nil {
+		log.recordRequest(command.RequestKey, &wire.NameResult{})
+	}
+	return result
+}
+
 // removeReferenceOnce applies only the first attempt of a delete by hash that has a final result. That includes the
 // refusal for a file with names, which it records although the command is rejected.
 func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReference) Result {

@@ -121,7 +121,7 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_BeginUpload:
 		result = t.beginUpload(command.BeginUpload)
 	case *catalogpb.ShardCommand_CommitUpload:
-		result = t.commitUpload(command.CommitUpload)
+		result = t.commitUploadOnce(command.CommitUpload)
 	case *catalogpb.ShardCommand_AbortUpload:
 		t.abortUpload(command.AbortUpload)
 	case *catalogpb.ShardCommand_RemoveReference:

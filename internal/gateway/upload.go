@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -29,6 +31,9 @@ const (
 
 // errGenerationChanged means that the upload's generation was aborted or deleted, so its copies count for nothing.
 var errGenerationChanged = link.Errorf(link.CodeAborted, "the upload's generation was replaced")
+
+// errStoredByEarlierAttempt means that the upload's request has succeeded already, and its file was deleted since.
+var errStoredByEarlierAttempt = errors.New("an earlier attempt of the request stored the file")
 
 // Store writes an upload to peers and commits it with a reference, which is empty for an upload by hash.
 // created is false if the content was already stored.
@@ -53,7 +58,7 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 			}
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errStoredByEarlierAttempt) {
 		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		// The cause is flattened so that the error matches ErrRefused alone.
 		return false, fmt.Errorf("%w: %s", ErrRefused, err.Error())
@@ -154,8 +159,17 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
+	if len(reference) == 0 {
+		request.RequestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+	}
+	if err := changeguard.CheckClient(ctx); err != nil {
+		return false, err
+	}
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
+	if result.GetCommitUpload().GetIsRepeated() {
+		return false, errStoredByEarlierAttempt
+	}
 	if err != nil {
 		return false, err
 	}
@@ -171,7 +185,9 @@ func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
 
 // beginUpload commits the intent in a batch, and starts the first targets.
 func (s *uploadSession) beginUpload(ctx context.Context) error {
-	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: s.newIntentRequest()}}
+	request, actor := s.newIntentRequest(), auth.GetActor(ctx)
+	request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
+	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
 	switch {
 	case err != nil || s.sharedAppend != nil:

@@ -75,6 +75,17 @@ func (l *Leader) isPublished(file *catalogpb.FileRecord) bool {
 	return volume.Pending.Contains(file.Generation)
 }
 
+// checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID.
+func (l *Leader) checkCapacity(request *wire.BeginUploadRequest) (err error) {
+	if request.RequiresCapacity {
+		l.plan(func(*roster.Table) { _, err = l.planner.SelectHolders(request.SealedSize) })
+	}
+	if err != nil {
+		return link.Errorf(link.CodeUnavailable, "%v", err)
+	}
+	return nil
+}
+
 // prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
 func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
 	file, err := l.readFile(request.FileId)
@@ -121,7 +132,9 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "volume %016x does not exist", request.VolumeId)
 	}
 	var factors []policy.Factors
-	commit := &catalogpb.CommitUpload{FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference}
+	commit := &catalogpb.CommitUpload{
+		FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference, RequestKey: request.RequestKey,
+	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
 	l.plan(func(table *roster.Table) {
 		l.releaseVolume(volume.ID, request.FileId)
@@ -158,6 +171,10 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil {
 			return nil, result.Err
+		}
+		if result.Name.GetIsRepeated() {
+			// The generation stays pending until its timeout.
+			return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsRepeated: true}}, nil
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -63,6 +63,9 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		if _, err := crypt.ParseFileID(write.BeginUpload.FileId); err != nil {
 			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
 		}
+		if err := l.checkCapacity(write.BeginUpload); err != nil {
+			return preparedWrite{}, err
+		}
 		if file, err := l.readFile(write.BeginUpload.FileId); err == nil && catalog.IsUnfinishedAtRollback(file) {
 			// BeginUpload may first have to expire holders.
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, nil

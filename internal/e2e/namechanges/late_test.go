@@ -114,6 +114,17 @@ func TestLateAttemptOfRetriedRequestChangesNothing(t *testing.T) {
 		c.runWithLateAttempt(func(archive *client.Client, _ *s3.Client) error { return archive.Delete(ctx, file.Hash) }, func() { c.Upload(content) })
 		c.requireContent(makeFilePath(content), content)
 	})
+	c.runSubtest("put-by-hash", func(c testCluster) {
+		content := makeContent()
+		c.runWithLateAttempt(func(archive *client.Client, _ *s3.Client) error {
+			_, err := archive.PutBytes(ctx, content)
+			return err
+		}, func() {
+			c.WaitForAnswer(0, http.MethodDelete, makeFilePath(content), nil)
+			c.waitForDeletion(content)
+		})
+		c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
+	})
 	c.runSubtest("delete-bucket", func(c testCluster) {
 		// The first delete finds no bucket, and the second finds one.
 		for range 2 {

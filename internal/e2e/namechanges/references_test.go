@@ -20,6 +20,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
@@ -281,5 +282,32 @@ func TestPendingDeleteNamesNoAddress(t *testing.T) {
 	response := c.RequireStatus(http.StatusAccepted, http.MethodDelete, makeFilePath(content), nil)
 	if bytes.Contains(response.Body, []byte("127.0.0.1")) {
 		t.Errorf("the response names an address: %s", response.Body)
+	}
+}
+
+func TestRefusalDoesNotRevealOtherBucketsContent(t *testing.T) {
+	c := testCluster{clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })}
+	private := makeContent()
+	for _, name := range []string{bucket, "gallery"} {
+		c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/"+name, nil)
+	}
+	c.putObject("letter", private)
+	curator, _ := c.createCredential("curator", "--bucket=gallery")
+	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(c.ListNodes(localcluster.RolePeer)[0]).DataDirectory, "--free-space-reserve=60TB")
+	// Each shard learns by itself that the peer accepts nothing.
+	c.WaitUntil(func() error {
+		for shard := range c.Options.Settings.ShardCount {
+			status, err := wire.GetShardStatus.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ShardRequest{Shard: shard})
+			if err != nil || status.IsAcceptingUploads() {
+				return errors.Join(err, fmt.Errorf("shard %d may accept uploads", shard))
+			}
+		}
+		return nil
+	})
+	for _, content := range [][]byte{private, makeContent()} {
+		response, err := c.SendRequest(0, http.MethodPut, "/v1/buckets/gallery/objects/guess", content, "Authorization", curator)
+		if c.Require(err); response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("the upload has status %d; expected 503", response.StatusCode)
+		}
 	}
 }
