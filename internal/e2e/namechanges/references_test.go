@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -293,7 +294,10 @@ func TestRefusalDoesNotRevealOtherBucketsContent(t *testing.T) {
 	}
 	c.putObject("letter", private)
 	curator, _ := c.createCredential("curator", "--bucket=gallery")
-	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(c.ListNodes(localcluster.RolePeer)[0]).DataDirectory, "--free-space-reserve=60TB")
+	var disk syscall.Statfs_t
+	directory := c.GetNode(c.ListNodes(localcluster.RolePeer)[0]).DataDirectory
+	c.Require(syscall.Statfs(directory, &disk))
+	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", directory, fmt.Sprint("--free-space-reserve=", disk.Blocks*uint64(disk.Bsize)-1))
 	// Each shard learns by itself that the peer accepts nothing.
 	c.WaitUntil(func() error {
 		for shard := range c.Options.Settings.ShardCount {
