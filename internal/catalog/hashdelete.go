@@ -27,6 +27,7 @@ func (t *shardTransaction) skipLostVolumeCounters() {
 // recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
 // says nothing about the references of a lost history.
 func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
+	file.Acknowledgement = max(file.Acknowledgement, t.getFinalAcknowledgement())
 	if len(command.Reference) == 0 {
 		t.forgetUnconfirmedCopy(command.FileId)
 	}

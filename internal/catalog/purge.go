@@ -68,9 +68,13 @@ func (t *shardTransaction) purgeRecords(command *catalogpb.PurgeRecords) {
 		t.shard.nextVolumes[volume.ID] = nil
 		delete(t.editedVolumes, volume.ID)
 		t.remove(makeKey(prefixVolume, volume.ID))
-		t.shard.nextPurgedVolumes = t.shard.nextPurgedVolumes.Union(seqset.Of(truncateVolumeID(volume.ID)))
-		t.write(makeKey(prefixPurged), wrapperspb.Bytes([]byte(t.shard.nextPurgedVolumes)))
+		t.setPurgedVolumes(t.shard.nextPurgedVolumes.Union(seqset.Of(truncateVolumeID(volume.ID))))
 	}
+}
+
+func (t *shardTransaction) setPurgedVolumes(volumeIDs seqset.Set) {
+	t.shard.nextPurgedVolumes = volumeIDs
+	t.write(makeKey(prefixPurged), wrapperspb.Bytes([]byte(volumeIDs)))
 }
 
 // isNeededByRecovery reports whether a deleted file's record keeps RecoverVolume from bringing its content back.

@@ -18,6 +18,9 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	if !isRecoverable(t.meta, command.VolumeId) {
 		return reject(link.CodeInvalid, "volume %016x is not from an earlier term of shard %d", command.VolumeId, t.meta.Shard)
 	}
+	if len(command.MarkedCopies) > 0 && t.hasCatalogVersion3() {
+		return t.protectMarkedCopies(command)
+	}
 	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
 	t.skipEarlierNumbers(volume)
 	unknown, live := volume.Unknown, volume.Live
@@ -30,7 +33,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 			t.addPendingMark(file)
 		}
 		t.killRestoredUpload(volume, entry)
-		t.recordGeneration(volume, entry)
+		t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))
 	}
 	for _, entry := range command.Files {
 		if volume.Unknown.Contains(entry.Generation) {
@@ -60,11 +63,13 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	return Result{Recovery: outcome}
 }
 
-// recordGeneration adds an unknown generation to the manifest. It is dead unless the caller makes it live.
-func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntry) {
+// recordGeneration adds an unknown generation to the manifest. Unless the caller makes it live, it is dead, and its delete
+// follows acknowledgement.
+func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntry, acknowledgement uint64) {
 	if volume.Unknown.Contains(entry.Generation) {
 		volume.Unknown = volume.Unknown.Subtract(seqset.Of(entry.Generation))
-		t.write(makeKey(prefixManifest, volume.ID, entry.Generation), entry)
+		t.write(makeKey(prefixManifest, volume.ID, entry.Generation),
+			&wire.FileEntry{FileId: entry.FileId, Generation: entry.Generation, SealedSize: entry.SealedSize, Acknowledgement: acknowledgement})
 		t.forgetUnconfirmedCopy(entry.FileId)
 	}
 }
@@ -77,7 +82,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
 			countHolders(volume, file.Generation) >= wire.MinWitnesses:
 		// A client deleted the content after the rollback, or a later generation replaced this one.
-		t.recordGeneration(volume, entry)
+		t.recordGeneration(volume, entry, t.getFinalAcknowledgement())
 		return
 	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
@@ -99,7 +104,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 
 // commitFoundFile makes an unknown generation the live one of file.
 func (t *shardTransaction) commitFoundFile(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord) {
-	t.recordGeneration(volume, entry)
+	t.recordGeneration(volume, entry, 0)
 	volume.Live = volume.Live.Union(seqset.Of(entry.Generation))
 	volume.addBytes(entry.SealedSize, 1)
 	file.State, file.VolumeId, file.Generation, file.SealedSize = catalogpb.FileRecord_STATE_COMMITTED, volume.ID, entry.Generation, entry.SealedSize
@@ -122,10 +127,11 @@ func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry,
 		if file.VolumeId == volume.ID && file.Generation < entry.Generation {
 			return false
 		}
-		t.recordGeneration(volume, entry)
+		t.recordGeneration(volume, entry, t.getFinalAcknowledgement())
 	case file.VolumeId == volume.ID && entry.Generation < file.Generation:
 		return false
 	default:
+		file.Acknowledgement = max(file.Acknowledgement, t.getFinalAcknowledgement())
 		t.deleteFile(entry.FileId, file)
 		t.commitFoundFile(volume, entry, file)
 	}

@@ -30,11 +30,15 @@ func CheckRestoreTime(restoreTime time.Time) error {
 	return nil
 }
 
+func computeGenerationBase(now time.Time) uint64 {
+	return uint64(max(now.Sub(numberingOrigin).Milliseconds(), 0)) * generationsPerSecond / 1000
+}
+
 // advanceNumberBases ignores a time outside the range of CheckRestoreTime.
 func (t *shardTransaction) advanceNumberBases(now time.Time) {
 	if CheckRestoreTime(now) == nil {
 		elapsedMs := uint64(now.Sub(numberingOrigin).Milliseconds())
-		t.meta.GenerationBase = max(t.meta.GenerationBase, elapsedMs*generationsPerSecond/1000)
+		t.meta.GenerationBase = max(t.meta.GenerationBase, computeGenerationBase(now))
 		t.meta.PlacementBase = max(t.meta.PlacementBase, uint32(elapsedMs*placementsPerSecond/1000))
 	}
 }

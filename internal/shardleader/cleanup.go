@@ -232,11 +232,14 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 		if err != nil || len(files) == 0 {
 			return err
 		}
-		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
 		if !isSurplus {
+			if files, err = l.excludeMarkedFiles(ctx, holderKey{volume.ID, holder.PeerID}, files); err != nil {
+				return err
+			}
 			request.Files = wire.AppendDeleteMarks(files)
 		}
+		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)
 		if cancel(); err != nil {
 			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)

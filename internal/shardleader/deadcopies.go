@@ -10,7 +10,7 @@ import (
 )
 
 // removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
-// A generation is never live again, so the order needs no command, and the peer's claim changes nothing in the catalog.
+// The order needs no command, and the peer's claim alone changes nothing in the catalog.
 func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
@@ -37,13 +37,20 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
 	return l.visitListedFiles(ctx, holderKey{volumeID, peerID}, func(files []*wire.FileEntry) error {
 		files = slices.DeleteFunc(files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
-		_, err := wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: files})
+		files, err := l.excludeMarkedFiles(ctx, holderKey{volumeID, peerID}, files)
+		if err == nil {
+			_, err = wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: files})
+		}
 		return err
 	})
 }
 
 // visitListedFiles passes each page of a peer's intact copies in a volume to visit.
 func (l *Leader) visitListedFiles(ctx context.Context, key holderKey, visit func([]*wire.FileEntry) error) error {
+	return l.visitListedPages(ctx, key, func(page *wire.ListFilesResponse) error { return visit(page.Files) })
+}
+
+func (l *Leader) visitListedPages(ctx context.Context, key holderKey, visit func(*wire.ListFilesResponse) error) error {
 	request := &wire.ListFilesRequest{VolumeId: key.volumeID}
 	for {
 		page, err := wire.ListFiles.Call(ctx, l.Network.Route(key.peerID), request)
@@ -54,7 +61,7 @@ func (l *Leader) visitListedFiles(ctx context.Context, key holderKey, visit func
 		for _, file := range slices.Concat(page.Files, page.RemovedFiles) {
 			request.AfterGeneration = max(request.AfterGeneration, file.Generation)
 		}
-		if err := visit(page.Files); err != nil || !page.More || request.AfterGeneration == previous {
+		if err := visit(page); err != nil || !page.More || request.AfterGeneration == previous {
 			return err
 		}
 	}

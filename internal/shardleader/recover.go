@@ -89,8 +89,17 @@ func (l *Leader) listUnrecorded(volumeID uint64, listed seqset.Set) seqset.Set {
 // checkNoUnknownCopies fails if a holder has a generation that the catalog has no record of. Dropping the holder would
 // destroy a file that was acknowledged in a lost history.
 func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	if holder == nil {
+		return nil
+	}
+	if dead := volume.ListDead(); !dead.IsEmpty() && catalog.MayPrecedeLostAcknowledgement(l.Shard.GetMeta(), volume.ID, &wire.FileEntry{}) {
+		isDead := func(entry *wire.FileEntry) bool { return dead.Contains(entry.Generation) }
+		if _, err := l.protectMarkedCopies(ctx, holderKey{volume.ID, holder.PeerID}, isDead); err != nil {
+			return err
+		}
+	}
 	unknown, _ := l.Shard.GetRecoveryState(volume.ID)
-	if unknown.IsEmpty() || holder == nil {
+	if unknown.IsEmpty() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)

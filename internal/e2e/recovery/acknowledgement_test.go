@@ -15,7 +15,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const (
@@ -119,29 +118,66 @@ func TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement(t *testing.T) {
 
 // recoverWithoutAcknowledgingHolders confirms a file while its tombstones' holders are offline. It then restores the
 // backup again, and recovers while only they, of all holders, are online.
-func (c testCluster) recoverWithoutAcknowledgingHolders() operator.RecoveryReport {
+func (c testCluster) recoverWithoutAcknowledgingHolders() (report operator.RecoveryReport, file clustertest.File, offline []string) {
 	file, backupPath, withCopies, withTombstones := c.undoDelete()
 	c.ApplyToNodes(c.KillNode, withTombstones...)
 	c.waitForRunningPeers()
 	c.WaitUntil(func() error { return c.confirmFile(file) })
 	c.ApplyToNodes(c.KillNode, withCopies...)
 	c.restoreBackup(backupPath, withTombstones...)
-	return c.runRecoverWithAnyExitCode()
+	return c.runRecoverWithAnyExitCode(), file, withCopies
 }
 
 func TestRecoverKeepsAcknowledgedFileWhileItsHoldersAreOffline(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(8) })
-	if report := c.recoverWithoutAcknowledgingHolders(); report.DeletedFiles != 0 || report.KeptFiles != 1 {
+	if report, _, _ := c.recoverWithoutAcknowledgingHolders(); report.DeletedFiles != 0 || report.KeptFiles != 1 {
 		t.Fatalf("recover reported %+v; expected one kept file", report)
 	}
 }
 
-func TestRecoverKeepsAcknowledgedFileWhileAllMarkedPeersAreOffline(t *testing.T) {
-	var symptom error
-	if report := startCluster(t, nil).recoverWithoutAcknowledgingHolders(); report.DeletedFiles != 0 {
-		symptom = fmt.Errorf("recover deleted %d files", report.DeletedFiles)
+// recoverAfterReopening waits until the leader has found the copies that a lost history acknowledged, and recovers them.
+func (c testCluster) recoverAfterReopening(file clustertest.File) {
+	c.WaitUntil(func() error {
+		if c.runRecoverWithAnyExitCode(); len(c.ListDiskCopies(file)) == 0 {
+			c.T.Fatal("every copy was removed")
+		}
+		_, err := c.API.ListCopies(c.T.Context(), file.Hash)
+		return err
+	})
+	c.waitUntilReadable(file)
+}
+
+func TestMarkedPeersThatReturnUndoDeleteOfRecover(t *testing.T) {
+	c := startCluster(t, nil)
+	report, file, offline := c.recoverWithoutAcknowledgingHolders()
+	if report.DeletedFiles != 1 {
+		t.Fatalf("recover reported %+v; expected a delete, since no marked peer is online", report)
 	}
-	testutil.ExpectFailure(t, "a second restore loses an acknowledgement while every peer that recorded it is offline", symptom)
+	c.ApplyToNodes(c.StartNode, offline...)
+	c.recoverAfterReopening(file)
+	c.runRecover(cliutil.ExitSuccess)
+	c.RequireStatus(http.StatusOK, http.MethodGet, photoPath, nil)
+}
+
+// The second backup is the newer one, and has the orders to remove the copies that were acknowledged after the first restore.
+func TestRestoreOfDeleteKeepsLaterAcknowledgement(t *testing.T) {
+	for name, missedCount := range map[string]int{"holders on record": 3, "other holders": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, func(options *localcluster.Options) {
+				options.Peers, options.Settings.Target = localcluster.GeneratePeers(12), 3
+			})
+			file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+			olderPath := c.takeBackup()
+			c.ApplyToNodes(c.KillNode, holders[:missedCount]...)
+			c.deleteByHash(file)
+			c.WaitForDiskCopies(file, missedCount)
+			newerPath := c.takeBackup()
+			c.restoreBackup(olderPath, holders[:missedCount]...)
+			c.Upload(file.Content)
+			c.restoreBackup(newerPath)
+			c.recoverAfterReopening(file)
+		})
+	}
 }
 
 func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
