@@ -201,28 +201,23 @@ func (l *tombstoneLog) putEntry(entry tombstoneEntry) {
 	}
 }
 
-// evictRecords drops all but the latest records. It appends the others again, unless the catalog no longer lists them.
+// evictRecords keeps the latest records, and the others that the catalog may still list. No record's index decreases, so
+// no reader of listRecords skips one.
 func (l *tombstoneLog) evictRecords() {
-	evictedCount, previous := len(l.records)-l.retainedCount, l.entries
-	isRetained := make(map[tombstoneKey]bool, l.retainedCount)
-	l.records, l.firstIndex = slices.Clone(l.records[evictedCount:]), l.firstIndex+uint64(evictedCount)
-	for _, record := range l.records {
-		isRetained[record.Key] = true
-	}
-	l.entries = make(map[crypt.FileID][]tombstoneEntry, l.retainedCount)
-	for id, entries := range previous {
-		loadReceipt, isLoaded := l.loadReceipts[wire.GetFileShard(id, max(l.shardCount, 1))]
-		for _, entry := range entries {
-			if !isRetained[entry.Key] {
-				if entry.Generation == 0 || isLoaded && entry.receipt <= loadReceipt {
-					continue
-				}
-				l.records = append(l.records, entry.tombstoneRecord)
-			}
-			l.entries[id] = append(l.entries[id], entry)
+	kept, entries := make([]tombstoneRecord, 0, l.retainedCount), make(map[crypt.FileID][]tombstoneEntry, l.retainedCount)
+	for index, record := range l.records {
+		entry := *l.findEntry(record.Key)
+		loadReceipt, isLoaded := l.loadReceipts[wire.GetFileShard(record.Key.FileID, max(l.shardCount, 1))]
+		isNeeded := record == entry.tombstoneRecord && entry.Generation != 0 && (!isLoaded || entry.receipt > loadReceipt)
+		if !isNeeded && index < len(l.records)-l.retainedCount {
+			continue
+		}
+		if kept = append(kept, record); !slices.Contains(entries[record.Key.FileID], entry) {
+			entries[record.Key.FileID] = append(entries[record.Key.FileID], entry)
 		}
 	}
-	l.evictionLength = len(l.records) + l.retainedCount
+	l.firstIndex += uint64(len(l.records) - len(kept))
+	l.records, l.entries, l.evictionLength = kept, entries, len(kept)+l.retainedCount
 }
 
 func (l *tombstoneLog) countRecords() int {
@@ -241,7 +236,14 @@ func (l *tombstoneLog) getReceiptCount() uint64 {
 func (l *tombstoneLog) finishLoad(shard, shardCount uint32, startReceipt uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	_, wasLoaded := l.loadReceipts[shard]
 	l.loadReceipts[shard], l.shardCount = startReceipt, shardCount
+	// Until the first load, every record of the shard had to be kept.
+	if !wasLoaded && len(l.records) >= 2*l.retainedCount {
+		l.evictRecords()
+	} else if !wasLoaded {
+		l.evictionLength = 2 * l.retainedCount
+	}
 }
 
 // getEntry returns the zero entry for an unknown key.
