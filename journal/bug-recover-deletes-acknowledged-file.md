@@ -24,6 +24,10 @@ otherwise keeps the file and lists it under `kept_files`.
 After a known rollback the leader also stores the number on the volume's online holders and on four other peers, before it answers. A wrapper around
 its Raft group does that, so no request can omit it. Such a *mark* is the tombstone of a reserved file ID, so released peers store it unchanged.
 
+The first version still lost the file in two cases of a second rollback: `recover` ran while every marked peer was offline, or the second backup was from after
+the delete. So the leader reads a peer's marks before it orders the removal of a generation from before a rollback, or drops its holder. An acknowledgement after the delete makes the generation
+unknown again, and `recover` records it. Deletes that follow the rollback carry the current number, which no mark outdates.
+
 | Rejected | Reason |
 | --- | --- |
 | A new generation for each such acknowledgement | A confirmation or a move would have to rewrite every copy, and offline holders would lose theirs. |
@@ -33,13 +37,11 @@ its Raft group does that, so no request can omit it. Such a *mark* is the tombst
 
 **Tests.** `TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback` and its neighbours in `internal/catalog`;
 `TestRecoverKeepsFileAcknowledgedAfterRestore` and its neighbours in `internal/e2e/recovery`. `TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement`
-shows that deletes still apply.
+shows that deletes still apply, and `TestRestoreOfDeleteKeepsLaterAcknowledgement` and `reopen_test.go` the reopening.
 
 **Costs.** The first confirmation of a file in each later term is a Raft command. After a rollback, each acknowledgement of an older file waits for
-a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. A deleted file stays if it had a number and fewer than two holders have the delete's.
+a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. Each later delete leaves 64 more on each holder.
+A deleted file stays if it had a number and fewer than two holders have the delete's. One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
 
-**Still open.** After a *second* rollback only the peers' marks remain, so these cases still lose the file:
-
-- `recover` runs while every marked peer is offline and two others have the tombstone (`TestRecoverKeepsAcknowledgedFileWhileAllMarkedPeersAreOffline`).
-- No peer was marked: the acknowledgement preceded the detection, and no `recover` followed it.
-- The second backup is from after the delete, and so has the removal orders on record.
+**Still open.** After a *second* rollback only the peers' marks remain. There are none if the acknowledgement preceded the first rollback's detection and no `recover`
+followed it, or if it was a copy or move while no peer was online. `TestUndetectedAcknowledgementOutlastsSecondRollback` shows the first case as an expected failure.

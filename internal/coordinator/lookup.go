@@ -94,7 +94,7 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 		response.Found, response.VolumeId, response.ReferenceVersion = true, volume.ID, file.ReferenceVersion
 		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
 		response.PeerIds, response.OtherPeerIds = found.Holders[:found.RecordedCount], found.Holders[found.RecordedCount:]
-		response.StableHolders, response.MayLackHolders = found.StableHolders, shard.GetMeta().GetHistory().GetMayLackFiles()
+		response.StableHolders = found.StableHolders
 		return nil
 	})
 }

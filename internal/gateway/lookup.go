@@ -37,9 +37,7 @@ type location struct {
 	shard                     *shard
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
-	// mayLackHolders means that the catalog went back in time. Only single lookups set it.
-	mayLackHolders bool
-	isHashed       atomic.Bool
+	isHashed                  atomic.Bool
 	// refresh is the latest lookup for a successor.
 	refresh atomic.Pointer[pendingLookup]
 }
@@ -359,11 +357,7 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*location, error) {
 		return nil, answer.err
 	}
 	found := answer.response.GetLocation()
-	file, err := q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())
-	if err == nil {
-		file.mayLackHolders = answer.response.MayLackHolders
-	}
-	return file, err
+	return q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())
 }
 
 // newLocation takes the shard's cacheVersion from before the request. It retains found.Holders.

@@ -184,7 +184,7 @@ type mockCluster struct {
 	leader, follower mockNode
 	// lookupDelay holds a leader's answer back after it was computed.
 	lookupDelay, lookupCount, renewCount, abortedCommits atomic.Int64
-	isWatchStopped, isRolledBack                         atomic.Bool
+	isWatchStopped                                       atomic.Bool
 
 	mutex   sync.Mutex
 	records map[crypt.FileID]mockRecord
@@ -317,7 +317,7 @@ func (c *mockCluster) readRecord(id []byte, isFollower bool) *wire.LookupRespons
 		}
 	}
 	return &wire.LookupResponse{
-		Found: record.isCommitted, VolumeId: mockVolumeID, File: record.entry, Deleted: deleted, MayLackHolders: c.isRolledBack.Load(),
+		Found: record.isCommitted, VolumeId: mockVolumeID, File: record.entry, Deleted: deleted,
 		PeerIds: record.peerIDs, OtherPeerIds: record.otherPeerIDs, DeleteCount: uint64(deleteCount), StableHolders: c.stableHolders,
 	}
 }

@@ -105,8 +105,6 @@ func TestRolledBackCatalogDoesNotHideLaterGeneration(t *testing.T) {
 		c.peers[0].setCopy(file.id, nil)
 		c.setHolders(file, []uint64{1}, nil)
 		expectRead(t, g, file, nil) // The rollback may be undetected.
-		c.isRolledBack.Store(true)
-		expectRead(t, g, file, nil)
 		expectRead(t, g, file, nil)
 	})
 }

@@ -166,8 +166,6 @@ type LookupResponse struct {
 	Deleted *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// With deleted: the leader awaits gateways, which may show that it has lost a later upload.
 	IsUnconfirmed bool `protobuf:"varint,40,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	// The catalog went back in time and is not recovered yet, so other peers may have the file, even as a later generation.
-	MayLackHolders bool `protobuf:"varint,60,opt,name=may_lack_holders,json=mayLackHolders,proto3" json:"may_lack_holders,omitempty"`
 	// For a file that is not found: the generation of an upload that is neither committed nor aborted.
 	Pending       *FileVersion `protobuf:"bytes,61,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -270,13 +268,6 @@ func (x *LookupResponse) GetDeleted() *FileVersion {
 func (x *LookupResponse) GetIsUnconfirmed() bool {
 	if x != nil {
 		return x.IsUnconfirmed
-	}
-	return false
-}
-
-func (x *LookupResponse) GetMayLackHolders() bool {
-	if x != nil {
-		return x.MayLackHolders
 	}
 	return false
 }
@@ -1782,7 +1773,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
 	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12/\n" +
-	"\x13accepts_unconfirmed\x18( \x01(\bR\x12acceptsUnconfirmed\"\xe6\x03\n" +
+	"\x13accepts_unconfirmed\x18( \x01(\bR\x12acceptsUnconfirmed\"\xbc\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1793,8 +1784,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
 	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
 	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x12%\n" +
-	"\x0eis_unconfirmed\x18( \x01(\bR\risUnconfirmed\x12(\n" +
-	"\x10may_lack_holders\x18< \x01(\bR\x0emayLackHolders\x124\n" +
+	"\x0eis_unconfirmed\x18( \x01(\bR\risUnconfirmed\x124\n" +
 	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
