@@ -124,15 +124,30 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		_, err := j.readChunks(ctx, cipher, file, crypt.ChunkRange{First: index, End: index + 1})
 		return err
 	}
+	refresher := &writeRefresher{writer: writer}
+	if writer != nil && countParts(size) > 1 {
+		refreshContext, cancel := context.WithCancel(ctx)
+		var refreshes sync.WaitGroup
+		refreshes.Go(func() { refresher.run(refreshContext) })
+		defer refreshes.Wait()
+		defer cancel()
+	}
 	var digest hash.Hash
 	transferPart := func(ctx context.Context, index int64) error {
 		chunks := getPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
+		// The source's window comes first, so that the parts which wait for a slow source hold few of the shared buffers.
+		releaseWindow, err := g.health.GetPeer(j.getFirstSource()).AcquireCopyWindow(ctx, length)
+		if err != nil {
+			return err
+		}
 		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
+			releaseWindow()
 			return err
 		}
 		defer g.copyBuffers.Release(length)
 		sealed, err := j.readChunks(ctx, cipher, file, chunks)
+		releaseWindow()
 		if err == nil && digest != nil {
 			var plain []byte
 			plain, err = cipher.Open(nil, sealed, chunks.First)
@@ -141,7 +156,10 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err != nil || writer == nil {
 			return err
 		}
-		err = writer.appendPart(ctx, index, newSealedPart(sealed))
+		part := newSealedPart(sealed)
+		if err = writer.appendPart(ctx, index, part); err == nil {
+			refresher.recordAppend(index, part)
+		}
 		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
 			// The other files would use the source's uplink for nothing.
 			j.isDestinationFull.CompareAndSwap(false, code == link.CodeFull)
@@ -167,6 +185,15 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		return err
 	}
 	return writer.checkSynced()
+}
+
+// getFirstSource returns the first source that is not known to be unreachable, or else the last.
+func (j *copyJob) getFirstSource() uint64 {
+	index := 0
+	for index < len(j.sourceFailures)-1 && j.sourceFailures[index].Load() != nil {
+		index++
+	}
+	return j.request.SourcePeerIds[index]
 }
 
 // readChunks returns verified ciphertext from the first source that has it intact. If every source is damaged, it
@@ -198,9 +225,13 @@ func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file
 	if corruptCount < 2 || chunks.CountChunks() == 1 {
 		return nil, failure
 	}
-	var combined []byte
+	return readEachChunk(chunks, func(chunk crypt.ChunkRange) ([]byte, error) { return j.readChunks(ctx, cipher, file, chunk) })
+}
+
+// readEachChunk returns the concatenated results of read for the single chunks of a range.
+func readEachChunk(chunks crypt.ChunkRange, read func(crypt.ChunkRange) ([]byte, error)) (combined []byte, err error) {
 	for index := chunks.First; index < chunks.End; index++ {
-		sealed, err := j.readChunks(ctx, cipher, file, crypt.ChunkRange{First: index, End: index + 1})
+		sealed, err := read(crypt.ChunkRange{First: index, End: index + 1})
 		if err != nil {
 			return nil, err
 		}
@@ -209,10 +240,17 @@ func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file
 	return combined, nil
 }
 
+// readFromSource reads from a slow source one chunk at a time, so that only a lack of progress times out.
 func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peerID uint64, chunks crypt.ChunkRange) (sealed []byte, err error) {
-	g := j.gateway
+	g, peer := j.gateway, j.gateway.health.GetPeer(peerID)
+	if chunks.CountChunks() > 1 && peer.IsSlowSource() {
+		return readEachChunk(chunks, func(chunk crypt.ChunkRange) ([]byte, error) {
+			return j.readFromSource(ctx, cipher, file, peerID, chunk)
+		})
+	}
+	defer func(start time.Time) { peer.RecordCopyRead(time.Since(start)) }(time.Now())
 	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
-	err = g.health.GetPeer(peerID).GuardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+	err = peer.GuardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {
 			return err
 		}

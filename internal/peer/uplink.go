@@ -23,6 +23,8 @@ const (
 	// The measurement is saved at most every uplinkSaveInterval, if it has changed by more than 1/uplinkSaveDivisor.
 	uplinkSaveInterval = time.Minute
 	uplinkSaveDivisor  = 8
+	// Every link carries minLinkRate bytes per second, so a lower limit is the usable rate without a measurement.
+	minLinkRate = 8 << 10
 )
 
 // loadMeasurement returns the zero value for a missing or unusable file, so that the peer measures again.
@@ -37,8 +39,9 @@ func loadMeasurement(directory string) (stored link.Measurement) {
 // getUsableUplink returns the measured bytes per second up to the current limit, or 0 while they are unknown.
 func (d *daemon) getUsableUplink() int64 {
 	measured := d.uplink.Load().GetMeasurement().BytesPerSecond
-	if limit := d.getSendLimit(); limit > 0 {
-		return min(measured, limit)
+	limit := d.getSendLimit()
+	if limit > 0 && (limit < measured || measured == 0 && limit < minLinkRate) {
+		return limit
 	}
 	return measured
 }

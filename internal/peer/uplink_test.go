@@ -26,6 +26,19 @@ func TestStoredUplinkIsReportedUpToLimit(t *testing.T) {
 	}
 }
 
+func TestVeryLowLimitIsReportedWithoutMeasurement(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, 1)
+	invitation, _ := c.invite()
+	startPeer(t, directory, invitation)
+	c.waitForLinks(c.addresses...)
+	limit := int64(3000)
+	_, err := Control(t.Context(), directory, Change{UplinkBytesPerSecond: &limit})
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the gateway has the usable rate", func() bool {
+		return c.gateways[c.addresses[0]].hello.Load().Health.MeasuredUplinkBytesPerSecond == limit
+	})
+}
+
 func TestUnusableUplinkFileIsIgnored(t *testing.T) {
 	directory := t.TempDir()
 	for _, text := range []string{"", "{", `{"bytes_per_second": -1}`, `{"bytes_per_second": 9000000000000000000}`} {

@@ -33,6 +33,10 @@ const (
 	maxPeerTransfers = 4
 	// A source takes a further transfer only if it is expected to send all within maxSourceBacklog.
 	maxSourceBacklog = time.Minute
+	// A source under minSourceUplink bytes per second needs an hour for a full volume. It is not used while a busy
+	// holder would finish busySourceAdvantage times sooner.
+	minSourceUplink     = 75_000
+	busySourceAdvantage = 4
 	// The cluster runs one transfer per onlinePeersPerTransfer online peers, and each shard at least minShardTransfers.
 	onlinePeersPerTransfer = 1
 	minShardTransfers      = 16
@@ -216,17 +220,21 @@ func (p *Planner) isWaitingSafe(holders []PeerIndex) bool {
 
 // selectSource returns the online holder within its budget that would finish the transfer first, or noPeer.
 func (p *Planner) selectSource(volume *Volume) PeerIndex {
-	best, bestSeconds := noPeer, math.Inf(1)
+	best, bestSeconds, busySeconds := noPeer, math.Inf(1), math.Inf(1)
 	for _, holder := range volume.Holders {
-		budget := &p.budgets[holder]
-		if p.population.Classify(holder) != StateOnline || budget.outgoingCount >= maxPeerTransfers {
+		if p.population.Classify(holder) != StateOnline {
 			continue
 		}
+		budget := &p.budgets[holder]
 		seconds := p.estimateTransferSeconds(holder, budget.outgoingBytes+volume.Bytes+1)
-		isWithinBudget := budget.outgoingCount == 0 || seconds*float64(p.shardCount) <= maxSourceBacklog.Seconds()
-		if isWithinBudget && seconds < bestSeconds {
+		if budget.outgoingCount >= maxPeerTransfers || budget.outgoingCount > 0 && seconds*float64(p.shardCount) > maxSourceBacklog.Seconds() {
+			busySeconds = min(busySeconds, seconds)
+		} else if seconds < bestSeconds {
 			best, bestSeconds = holder, seconds
 		}
+	}
+	if best != noPeer && p.population.peers[best].uplink < minSourceUplink && busySeconds*busySourceAdvantage < bestSeconds {
+		return noPeer
 	}
 	return best
 }

@@ -172,6 +172,19 @@ func TestPlanRepairsObeysBudgets(t *testing.T) {
 	}
 }
 
+func TestPlanRepairsWaitsForBusySourceInsteadOfVerySlowOne(t *testing.T) {
+	population := newOnlinePopulation(defaultSettings, 40)
+	population.UpdatePeer(0, PeerSpec{UplinkBytesPerSecond: 12_500})
+	planner := NewPlanner(population, 1, 1)
+	transfers := planner.PlanRepairs(slices.Repeat([]Volume{{Bytes: 2e6, Holders: listRange(0, 2)}}, 12))
+	if len(transfers) != maxPeerTransfers || slices.ContainsFunc(transfers, func(transfer Transfer) bool { return transfer.Source != 1 }) {
+		t.Fatalf("got %v; expected %d transfers, all from peer 1", transfers, maxPeerTransfers)
+	}
+	if transfers = planner.PlanRepairs([]Volume{{Bytes: 2e6, Holders: listRange(0, 1)}}); len(transfers) != 1 {
+		t.Errorf("got %v for a volume that only the slow peer has; expected one transfer", transfers)
+	}
+}
+
 func BenchmarkPlanRepairs(b *testing.B) {
 	planner := NewPlanner(newDiurnalPopulation(30_000), 1, 1)
 	population := planner.population

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -159,13 +161,16 @@ func TestFileOnThreeDistrustedHoldersIsRepaired(t *testing.T) {
 
 func TestHolderThatCannotDeliverChunkInTimeStopsCounting(t *testing.T) {
 	for name, test := range map[string]struct {
-		uplink        int64
+		limit, uplink int64
 		expectedCount int
-	}{"too slow": {500, 4}, "slow": {8 << 10, 3}} {
+	}{"too slow": {500, 500, 4}, "slow": {8 << 10, 8 << 10, 3}, "monthly cap": {500, 1 << 20, 3}, "raised limit": {0, 500, 3}} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {
 				file := s.uploadFiles(1, volumeFileSize)[0]
-				s.editPeers(func(peer *mockPeer) { peer.uplink = test.uplink }, s.listDiskCopies(file)[0])
+				s.editPeers(func(peer *mockPeer) {
+					peer.spec = proto.CloneOf(peer.spec)
+					peer.spec.UplinkBytesPerSecond, peer.uplink = test.limit, test.uplink
+				}, s.listDiskCopies(file)[0])
 				time.Sleep(policyDay)
 				if copies := s.listDiskCopies(file); len(copies) != test.expectedCount {
 					s.t.Fatalf("copies are on %v; expected %d", copies, test.expectedCount)

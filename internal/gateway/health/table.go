@@ -66,7 +66,9 @@ func NewTable(config Config) *Table {
 func (t *Table) GetPeer(peerID uint64) *Peer {
 	peer, ok := t.peers.Load(peerID)
 	if !ok {
-		peer, _ = t.peers.LoadOrStore(peerID, &Peer{table: t, ID: peerID, writeWindow: semaphore.NewWeighted(writeWindowBytes)})
+		peer, _ = t.peers.LoadOrStore(peerID, &Peer{
+			table: t, ID: peerID, writeWindow: semaphore.NewWeighted(writeWindowBytes), copyWindow: semaphore.NewWeighted(copyWindowBytes),
+		})
 	}
 	return peer.(*Peer)
 }
@@ -109,8 +111,10 @@ type Peer struct {
 	// silentSince is the time of the first probe or failure that no answer has followed; nil if there is none.
 	silentSince atomic.Pointer[time.Time]
 	// latency is reads.latencySeconds in nanoseconds.
-	latency     atomic.Int64
-	writeWindow *semaphore.Weighted
+	latency                 atomic.Int64
+	writeWindow, copyWindow *semaphore.Weighted
+	// slowUntil is nil unless the peer has been a slow source.
+	slowUntil atomic.Pointer[time.Time]
 
 	// mutex guards the remaining fields, and the changes of silentSince.
 	mutex                                sync.Mutex

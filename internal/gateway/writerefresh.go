@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
+
+// A write that has received no part for writeRefreshInterval gets one again. Two intervals are shorter than the 2 minutes
+// after which a peer discards a partial write.
+const writeRefreshInterval = 40 * time.Second
+
+// writeRefresher keeps a peer's partial write from expiring while the next part comes from a slow source.
+type writeRefresher struct {
+	writer *copyWriter
+
+	mutex sync.Mutex
+	// part is one that the peer has accepted, or has no data.
+	part       sealedPart
+	index      int64
+	appendTime time.Time
+}
+
+func (r *writeRefresher) recordAppend(index int64, part sealedPart) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.appendTime = time.Now(); r.part.data == nil || len(part.data) < len(r.part.data) {
+		r.part, r.index = part, index
+	}
+}
+
+// run returns when ctx ends.
+func (r *writeRefresher) run(ctx context.Context) {
+	for syncutil.Sleep(ctx, writeRefreshInterval) {
+		r.mutex.Lock()
+		part, index, isIdle := r.part, r.index, time.Since(r.appendTime) >= writeRefreshInterval
+		r.mutex.Unlock()
+		if part.data != nil && isIdle {
+			_ = r.writer.appendPart(ctx, index, part) // The next part, or the missing confirmation, shows a failure.
+		}
+	}
+}
