@@ -602,7 +602,9 @@ type BootstrapRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// True checks that the request would succeed and changes nothing.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// When not empty, the request is refused unless the coordinator advertises this address.
+	DialedAddress string `protobuf:"bytes,3,opt,name=dialed_address,json=dialedAddress,proto3" json:"dialed_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (x *BootstrapRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *BootstrapRequest) GetDialedAddress() string {
+	if x != nil {
+		return x.DialedAddress
+	}
+	return ""
 }
 
 // WatchDirectoryRequest waits up to ten seconds for a directory other than the given one. Any coordinator answers.
@@ -1234,10 +1243,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06Access\x12\x14\n" +
 	"\x10ACCESS_READ_ONLY\x10\x00\x12\x16\n" +
 	"\x12ACCESS_APPEND_ONLY\x10\x01\x12\x15\n" +
-	"\x11ACCESS_READ_WRITE\x10\x02\"c\n" +
+	"\x11ACCESS_READ_WRITE\x10\x02\"\x8a\x01\n" +
 	"\x10BootstrapRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"G\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12%\n" +
+	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xca\x06\n" +

@@ -75,7 +75,7 @@ func (x ReadSegmentRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadSegmentRequest_Kind.Descriptor instead.
 func (ReadSegmentRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // WatchPresenceRequest waits up to a heartbeat interval for changes to the gateway's connected peers.
@@ -410,6 +410,9 @@ type CopyFilesResponse struct {
 	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The destination refused a file for lack of space.
 	IsDestinationFull bool `protobuf:"varint,4,opt,name=is_destination_full,json=isDestinationFull,proto3" json:"is_destination_full,omitempty"`
+	// Without a destination, a seqset.Set of the generations that the first source lacks or has damaged. Any other
+	// failure shows nothing about the copy.
+	DamagedGenerations []byte `protobuf:"bytes,50,opt,name=damaged_generations,json=damagedGenerations,proto3" json:"damaged_generations,omitempty"`
 	// By generation. Release 1 returns none.
 	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -474,11 +477,63 @@ func (x *CopyFilesResponse) GetIsDestinationFull() bool {
 	return false
 }
 
+func (x *CopyFilesResponse) GetDamagedGenerations() []byte {
+	if x != nil {
+		return x.DamagedGenerations
+	}
+	return nil
+}
+
 func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
 	if x != nil {
 		return x.Sha256
 	}
 	return nil
+}
+
+// GatewayIdentity has the address under which a gateway registers. Other addresses may lead to it too.
+type GatewayIdentity struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AdvertisedAddress string                 `protobuf:"bytes,1,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GatewayIdentity) Reset() {
+	*x = GatewayIdentity{}
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayIdentity) ProtoMessage() {}
+
+func (x *GatewayIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayIdentity.ProtoReflect.Descriptor instead.
+func (*GatewayIdentity) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GatewayIdentity) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
 }
 
 // LastSeenRequest asks when a gateway last had a peer online. A shard's leader asks before it commits an expiry.
@@ -491,7 +546,7 @@ type LastSeenRequest struct {
 
 func (x *LastSeenRequest) Reset() {
 	*x = LastSeenRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +558,7 @@ func (x *LastSeenRequest) String() string {
 func (*LastSeenRequest) ProtoMessage() {}
 
 func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +571,7 @@ func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenRequest.ProtoReflect.Descriptor instead.
 func (*LastSeenRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastSeenRequest) GetPeerId() uint64 {
@@ -538,7 +593,7 @@ type LastSeenResponse struct {
 
 func (x *LastSeenResponse) Reset() {
 	*x = LastSeenResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +605,7 @@ func (x *LastSeenResponse) String() string {
 func (*LastSeenResponse) ProtoMessage() {}
 
 func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +618,7 @@ func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenResponse.ProtoReflect.Descriptor instead.
 func (*LastSeenResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LastSeenResponse) GetSeen() bool {
@@ -600,7 +655,7 @@ type ReadSegmentRequest struct {
 
 func (x *ReadSegmentRequest) Reset() {
 	*x = ReadSegmentRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +667,7 @@ func (x *ReadSegmentRequest) String() string {
 func (*ReadSegmentRequest) ProtoMessage() {}
 
 func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +680,7 @@ func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadSegmentRequest) GetSha256() []byte {
@@ -687,7 +742,7 @@ type ReadSegmentResponse struct {
 
 func (x *ReadSegmentResponse) Reset() {
 	*x = ReadSegmentResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +754,7 @@ func (x *ReadSegmentResponse) String() string {
 func (*ReadSegmentResponse) ProtoMessage() {}
 
 func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +767,7 @@ func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ReadSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadSegmentResponse) GetIsHashed() bool {
@@ -751,16 +806,19 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\tplacement\x18\x05 \x01(\rR\tplacement\x12\x16\n" +
 	"\x06staged\x18\x06 \x01(\bR\x06staged\x12'\n" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
-	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\"\xad\x02\n" +
+	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\"\xde\x02\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12.\n" +
-	"\x13is_destination_full\x18\x04 \x01(\bR\x11isDestinationFull\x12D\n" +
+	"\x13is_destination_full\x18\x04 \x01(\bR\x11isDestinationFull\x12/\n" +
+	"\x13damaged_generations\x182 \x01(\fR\x12damagedGenerations\x12D\n" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"*\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
+	"\x0fGatewayIdentity\x12-\n" +
+	"\x12advertised_address\x18\x01 \x01(\tR\x11advertisedAddress\"*\n" +
 	"\x0fLastSeenRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
 	"\x10LastSeenResponse\x12\x12\n" +
@@ -796,7 +854,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_wire_gateway_proto_goTypes = []any{
 	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
 	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
@@ -804,21 +862,22 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*PeerPresence)(nil),          // 3: holdfast.wire.PeerPresence
 	(*CopyFilesRequest)(nil),      // 4: holdfast.wire.CopyFilesRequest
 	(*CopyFilesResponse)(nil),     // 5: holdfast.wire.CopyFilesResponse
-	(*LastSeenRequest)(nil),       // 6: holdfast.wire.LastSeenRequest
-	(*LastSeenResponse)(nil),      // 7: holdfast.wire.LastSeenResponse
-	(*ReadSegmentRequest)(nil),    // 8: holdfast.wire.ReadSegmentRequest
-	(*ReadSegmentResponse)(nil),   // 9: holdfast.wire.ReadSegmentResponse
-	nil,                           // 10: holdfast.wire.CopyFilesResponse.Sha256Entry
-	(*PeerSpec)(nil),              // 11: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 12: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 13: holdfast.wire.FileEntry
+	(*GatewayIdentity)(nil),       // 6: holdfast.wire.GatewayIdentity
+	(*LastSeenRequest)(nil),       // 7: holdfast.wire.LastSeenRequest
+	(*LastSeenResponse)(nil),      // 8: holdfast.wire.LastSeenResponse
+	(*ReadSegmentRequest)(nil),    // 9: holdfast.wire.ReadSegmentRequest
+	(*ReadSegmentResponse)(nil),   // 10: holdfast.wire.ReadSegmentResponse
+	nil,                           // 11: holdfast.wire.CopyFilesResponse.Sha256Entry
+	(*PeerSpec)(nil),              // 12: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 13: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 14: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	11, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	12, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	13, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	10, // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	12, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	13, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	14, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	11, // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
 	0,  // 5: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -839,7 +898,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
