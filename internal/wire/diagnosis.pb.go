@@ -266,7 +266,9 @@ func (x *DamagedCopiesRequest) GetVolumeId() uint64 {
 type DamagedCopiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set.
-	Generations   []byte `protobuf:"bytes,1,opt,name=generations,proto3" json:"generations,omitempty"`
+	Generations []byte `protobuf:"bytes,1,opt,name=generations,proto3" json:"generations,omitempty"`
+	// Limits the age of the next removal order. It is 0 from a peer that does not check it.
+	OrderToken    int64 `protobuf:"fixed64,2,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *DamagedCopiesResponse) GetGenerations() []byte {
 	return nil
 }
 
+func (x *DamagedCopiesResponse) GetOrderToken() int64 {
+	if x != nil {
+		return x.OrderToken
+	}
+	return 0
+}
+
 var File_wire_diagnosis_proto protoreflect.FileDescriptor
 
 const file_wire_diagnosis_proto_rawDesc = "" +
@@ -325,9 +334,11 @@ const file_wire_diagnosis_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\"3\n" +
 	"\x14DamagedCopiesRequest\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"9\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"Z\n" +
 	"\x15DamagedCopiesResponse\x12 \n" +
-	"\vgenerations\x18\x01 \x01(\fR\vgenerationsB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
+	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12\x1f\n" +
+	"\vorder_token\x18\x02 \x01(\x10R\n" +
+	"orderTokenB2Z0github.com/selwyn-commons/holdfast/internal/wireb\x06proto3"
 
 var (
 	file_wire_diagnosis_proto_rawDescOnce sync.Once

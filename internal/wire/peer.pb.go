@@ -873,7 +873,9 @@ type RemoveRequest struct {
 	// True when the files still exist and only these copies are over the limit. They are not listed as removed files.
 	Surplus bool `protobuf:"varint,3,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// With surplus, the placement that loses the copies. A higher placement keeps its copies, and may write them again.
-	Placement     uint32 `protobuf:"varint,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement uint32 `protobuf:"varint,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	// As in DropVolumeRequest.
+	OrderToken    int64 `protobuf:"fixed64,5,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *RemoveRequest) GetSurplus() bool {
 func (x *RemoveRequest) GetPlacement() uint32 {
 	if x != nil {
 		return x.Placement
+	}
+	return 0
+}
+
+func (x *RemoveRequest) GetOrderToken() int64 {
+	if x != nil {
+		return x.OrderToken
 	}
 	return 0
 }
@@ -996,8 +1005,10 @@ type DropVolumeRequest struct {
 	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	// A seqset.Set. If the peer has an intact copy of one of these generations, the drop fails with CodeConflict.
 	ExpectedAbsent []byte `protobuf:"bytes,3,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From DamagedCopiesResponse, or 0. The peer refuses the order with CodeAborted if it issued the token over 20 s ago.
+	OrderToken    int64 `protobuf:"fixed64,4,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropVolumeRequest) Reset() {
@@ -1049,6 +1060,13 @@ func (x *DropVolumeRequest) GetExpectedAbsent() []byte {
 		return x.ExpectedAbsent
 	}
 	return nil
+}
+
+func (x *DropVolumeRequest) GetOrderToken() int64 {
+	if x != nil {
+		return x.OrderToken
+	}
+	return 0
 }
 
 // InventoryRequest lists the peer's volumes of one shard that have at least one intact copy.
@@ -1652,19 +1670,23 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\x94\x01\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xb5\x01\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
 	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
-	"\tplacement\x18\x04 \x01(\rR\tplacement\"M\n" +
+	"\tplacement\x18\x04 \x01(\rR\tplacement\x12\x1f\n" +
+	"\vorder_token\x18\x05 \x01(\x10R\n" +
+	"orderToken\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
-	"\tplacement\x18\x02 \x01(\rR\tplacement\"w\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\"\x98\x01\n" +
 	"\x11DropVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12'\n" +
-	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\"(\n" +
+	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\x12\x1f\n" +
+	"\vorder_token\x18\x04 \x01(\x10R\n" +
+	"orderToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"M\n" +
 	"\x11InventoryResponse\x128\n" +
