@@ -25,6 +25,8 @@ const (
 	maxFetchAllowance = 100 * time.Millisecond
 	// Another gateway that asks for a segment fetches it from the peers after a refusal, and needs time for that.
 	maxSegmentWait = 100 * time.Millisecond
+	// The gateway counts as short of CPU for cpuShortageTime after a read has waited maxSegmentWait.
+	cpuShortageTime = 2 * time.Second
 
 	// An upload holds its slot for at most maxUploadSlotTime, so large uploads and slow peers cannot block the others.
 	uploadSlotsPerProcessor = 32
@@ -53,6 +55,7 @@ type admissionControl struct {
 	uploadShares              admission.Shares
 	// isRefusingEarly is renewed by each upload that times out in downlinks.
 	isRefusingEarly syncutil.Lease
+	isShortOfCPU    syncutil.Lease
 }
 
 func newAdmissionControl(waitForDownlinks func()) (*admissionControl, error) {
@@ -96,6 +99,9 @@ func (g *Gateway) admitRead(ctx context.Context, ticket *admission.Ticket, reque
 		kind, maxWait = "segment", maxSegmentWait
 	}
 	waitTime, err := g.admission.reads.Admit(ctx, ticket, int(1+request.Length/bytesPerCost), maxWait)
+	if waitTime >= maxSegmentWait {
+		g.admission.isShortOfCPU.Renew(time.Now().Add(cpuShortageTime))
+	}
 	return g.recordAdmission(kind, waitTime, err)
 }
 

@@ -123,8 +123,11 @@ func New(config Config) (*Gateway, error) {
 	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
 	g.reader = read.NewReader(read.Config{
 		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner,
-		Fetcher: &fetch.Fetcher{Peers: g.peers, Health: g.health, StartGoroutine: g.startGoroutine, ReportDamage: g.reportDamage, Metrics: g.metrics.fetches},
-		Admit:   g.admitRead, Expedite: func(ticket *admission.Ticket) { g.admission.reads.Expedite(ticket) },
+		Fetcher: &fetch.Fetcher{
+			Peers: g.peers, Health: g.health, StartGoroutine: g.startGoroutine, ReportDamage: g.reportDamage, Metrics: g.metrics.fetches,
+			IsShortOfCPU: g.admission.isShortOfCPU.IsValid,
+		},
+		Admit: g.admitRead, Expedite: func(ticket *admission.Ticket) { g.admission.reads.Expedite(ticket) },
 		Context: g.ctx, StartGoroutine: g.startGoroutine, SizeScale: cmp.Or(config.SizeScale, 1),
 		CoalescedReads: g.metrics.coalescedReads, ForwardedBytes: g.metrics.forwardedBytes, Logger: g.logger,
 	})

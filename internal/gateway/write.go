@@ -133,6 +133,7 @@ type copyWriter struct {
 	file                   *wire.FileEntry
 	isStaged, isBackground bool
 	isSynced               atomic.Bool
+	progress               health.FileWrite
 }
 
 func newCopyWriter(peer *health.Peer, volumeID uint64, placement uint32, file *wire.FileEntry) *copyWriter {
@@ -140,6 +141,11 @@ func newCopyWriter(peer *health.Peer, volumeID uint64, placement uint32, file *w
 }
 
 func (w *copyWriter) appendPart(ctx context.Context, index int64, part sealedPart) error {
+	return w.peer.RunWrite(ctx, int64(len(part.data)), &w.progress, func() error { return w.sendPart(ctx, index, part) })
+}
+
+// sendPart belongs inside RunWrite.
+func (w *copyWriter) sendPart(ctx context.Context, index int64, part sealedPart) error {
 	request := &wire.AppendRequest{
 		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID,
 		Offset: index * wire.PartSize, PayloadCrc32C: part.crc32c, Staged: w.isStaged,
@@ -148,7 +154,7 @@ func (w *copyWriter) appendPart(ctx context.Context, index int64, part sealedPar
 	if w.isBackground {
 		timeout = backgroundPartTimeout
 	}
-	return w.peer.CallWrite(ctx, int64(len(part.data)), timeout, func(ctx context.Context, caller link.Caller) error {
+	return w.peer.GuardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) error {
 		if w.isBackground {
 			caller = link.WithBackground(caller)
 		}
@@ -173,15 +179,17 @@ func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) err
 	writer := newCopyWriter(target.peer, s.volumeID, target.placement, s.file)
 	target.expectProgress(writeStallTimeout)
 	err := transferParts(ctx, s.size, &target.isYielding, func(ctx context.Context, index int64) error {
-		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
-			if err := writer.appendPart(ctx, index, part); err != nil {
-				return err
-			}
-			target.expectProgress(writeStallTimeout)
-			target.writtenPartCount.Add(1)
-			s.gateway.metrics.writtenBytes.Add(float64(len(part.data)))
-			return nil
-		})
+		// The peer's window comes first, so that the parts which wait for a slow peer hold none of the shared buffers.
+		length := getPartChunks(index, s.size).GetSealedLength(s.size)
+		if err := target.peer.RunWrite(ctx, length, &writer.progress, func() error {
+			return s.sealer.usePart(ctx, index, func(part sealedPart) error { return writer.sendPart(ctx, index, part) })
+		}); err != nil {
+			return err
+		}
+		target.expectProgress(writeStallTimeout)
+		target.writtenPartCount.Add(1)
+		s.gateway.metrics.writtenBytes.Add(float64(length))
+		return nil
 	})
 	if err != nil {
 		return err

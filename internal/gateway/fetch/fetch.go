@@ -89,6 +89,8 @@ type Fetcher struct {
 	StartGoroutine func(func())
 	// ReportDamage receives the first error for which IsDamaged holds, of each recorded holder of a File.
 	ReportDamage func(file *File, peerID uint64, err error)
+	// IsShortOfCPU reports whether the gateway itself is delaying responses.
+	IsShortOfCPU func() bool
 	Metrics      Metrics
 
 	// Downloads can overload the uplinks while every photo is still in time.

@@ -21,10 +21,14 @@ const (
 	maxPressure     = 14
 
 	// A range is starved after half of its time in the queues of live holders. During an overload an urgent one waits
-	// at most urgentQueueTimeout. The other two values are the least waits.
+	// at most urgentQueueTimeout. The other values are the least waits: a range may have spent its time in this gateway.
+	minQueueTimeout          = 500 * time.Millisecond
 	urgentQueueTimeout       = time.Second
 	bulkQueueTimeout         = 5 * time.Second
 	continuationQueueTimeout = 15 * time.Second
+
+	// A transfer that has not run for maxCheckInterval was delayed by this gateway.
+	maxCheckInterval = 3 * maxPlanInterval
 
 	// During an overload, a range's requests have these deadlines, plus a random part of lotteryTime, until its first
 	// chunk arrives. In arrival order, the holders would mostly start the ranges that are about to be refused.
@@ -108,7 +112,12 @@ func (t *transfer) cancelEntryRequests() {
 
 // checkStarvation refuses a starved range during an overload, unless it has begun and can still be in time.
 func (t *transfer) checkStarvation(now time.Time) error {
-	timeout := t.Deadline.Sub(t.startedAt) / 2
+	// Time in which responses may have waited for this gateway says nothing about the uplinks.
+	if now.Sub(t.checkedAt) > maxCheckInterval || t.IsShortOfCPU() {
+		t.delayedAt = now
+	}
+	t.checkedAt = now
+	timeout := max(t.Deadline.Sub(t.startedAt)/2, minQueueTimeout)
 	switch {
 	case t.IsContinuation:
 		timeout = max(timeout, continuationQueueTimeout)
@@ -117,7 +126,7 @@ func (t *transfer) checkStarvation(now time.Time) error {
 	case t.isOverloaded:
 		timeout = min(timeout, urgentQueueTimeout)
 	}
-	if now.Sub(t.progressAt) < timeout || t.hasBegun && now.Before(t.Deadline) {
+	if min(now.Sub(t.progressAt), now.Sub(t.delayedAt)) < timeout || t.hasBegun && now.Before(t.Deadline) {
 		return nil
 	}
 	isStarved := slices.ContainsFunc(t.holders, func(h holder) bool {

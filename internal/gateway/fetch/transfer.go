@@ -42,6 +42,8 @@ type transfer struct {
 	Range
 	// progressAt is when the last chunk arrived, or else startedAt.
 	startedAt, progressAt time.Time
+	// checkedAt is the time of the last check for starvation, and delayedAt that of the last one to find the gateway late.
+	checkedAt, delayedAt time.Time
 	// chunks[i] is the state of chunk Chunks.First+i.
 	chunks       []chunkState
 	missingCount int
@@ -107,7 +109,7 @@ type request struct {
 func newTransfer(f *Fetcher, target Range) *transfer {
 	now := time.Now()
 	t := &transfer{
-		Fetcher: f, Range: target, startedAt: now, progressAt: now, results: make(chan *request, 1),
+		Fetcher: f, Range: target, startedAt: now, progressAt: now, checkedAt: now, results: make(chan *request, 1),
 		chunks: make([]chunkState, target.Chunks.CountChunks()),
 	}
 	for index := target.Chunks.First; index < target.Chunks.End; index++ {

@@ -67,7 +67,7 @@ func (t *Table) GetPeer(peerID uint64) *Peer {
 	peer, ok := t.peers.Load(peerID)
 	if !ok {
 		peer, _ = t.peers.LoadOrStore(peerID, &Peer{
-			table: t, ID: peerID, writeWindow: semaphore.NewWeighted(writeWindowBytes), copyWindow: semaphore.NewWeighted(copyWindowBytes),
+			table: t, ID: peerID, copyWindow: semaphore.NewWeighted(copyWindowBytes),
 		})
 	}
 	return peer.(*Peer)
@@ -111,8 +111,8 @@ type Peer struct {
 	// silentSince is the time of the first probe or failure that no answer has followed; nil if there is none.
 	silentSince atomic.Pointer[time.Time]
 	// latency is reads.latencySeconds in nanoseconds.
-	latency                 atomic.Int64
-	writeWindow, copyWindow *semaphore.Weighted
+	latency    atomic.Int64
+	copyWindow *semaphore.Weighted
 	// slowUntil is nil unless the peer has been a slow source.
 	slowUntil atomic.Pointer[time.Time]
 

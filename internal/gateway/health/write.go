@@ -20,6 +20,7 @@ const (
 )
 
 type writeState struct {
+	window      writeWindow
 	meter       rateMeter
 	queuedBytes int64
 	// progressAt is when a write last finished, or the first of the queued ones began.
@@ -27,7 +28,12 @@ type writeState struct {
 }
 
 // CallWrite is GuardCall for a call that sends length bytes. timeout starts once the peer's window admits them.
-func (p *Peer) CallWrite(ctx context.Context, length int64, timeout time.Duration, call func(context.Context, link.Caller) error) (err error) {
+func (p *Peer) CallWrite(ctx context.Context, length int64, timeout time.Duration, call func(context.Context, link.Caller) error) error {
+	return p.RunWrite(ctx, length, nil, func() error { return p.GuardCall(ctx, timeout, call) })
+}
+
+// RunWrite calls write once the peer's window admits length bytes. file is nil unless they are a part of a file.
+func (p *Peer) RunWrite(ctx context.Context, length int64, file *FileWrite, write func() error) (err error) {
 	p.mutex.Lock()
 	if p.writes.queuedBytes += length; p.writes.queuedBytes == length {
 		p.writes.progressAt = time.Now()
@@ -37,9 +43,9 @@ func (p *Peer) CallWrite(ctx context.Context, length int64, timeout time.Duratio
 	if isWaiting {
 		p.table.latePeers.addPeer(p)
 	}
-	if err = p.writeWindow.Acquire(ctx, length); err == nil {
-		err = p.GuardCall(ctx, timeout, call)
-		p.writeWindow.Release(length)
+	if err = p.writes.window.acquireBytes(ctx, length, file); err == nil {
+		err = write()
+		p.writes.window.releaseBytes(length)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
