@@ -33,13 +33,17 @@ A drop's `expected_absent` now has every live file that was not verified elsewhe
 the copies that a peer found damaged in `Corrupt`, so that releases and evictions plan with them. Empty slots are freed while their holder is online
 (`bug-full-destinations.md`).
 
+The first version of the fix passed every script, and still lost the file when the suspended peer was resumed instead of restarted: the order was
+waiting in its socket buffer. An order now carries a token that the peer issued just before the guard's last check, and the peer refuses one that is over 20 s old.
+
 **Rejected.** A read-back for every slot, without asking the holder: a wiped disk would cost its whole size in uplink, and a file that is lost
 everywhere would keep all its holders from leaving.
 
 **Still possible.** The empty slot of a holder that departed before it could be fenced counts toward the limit, because a write may have reached it.
+A peer of an earlier release checks no token, and neither can one whose clock stood still while it was suspended.
 
-**Tests.** `lastcopy_test.go`, mostly also with peers of release 1 and at catalog version 2.
+**Tests.** `lastcopy_test.go`, mostly also with peers of release 1 and at catalog version 2, and `TestRemovalOrderWithExpiredTokenIsRefused`.
 
-**Cost.** Three small calls before an order that has no fresh verification. A repeated order reads a remaining copy again, limited to 64 KiB/s for each volume of a
+**Cost.** One small call before each order, and three more if it has no fresh verification. A repeated order reads a remaining copy again, limited to 64 KiB/s for each volume of a
 holder that keeps failing. A peer of release 1 cannot list damaged copies, so its drop reads the volume back even after a wipe. An excess lasts
 while its evicted copies are the only reachable ones.

@@ -9,8 +9,8 @@
 | One file's reserved last slot blocked the others of its volume. | The policy saw one file for each volume. | It sees one for each set of files with equal holders, eight at a time. | `TestFileWithReservedLastSlotDoesNotBlockRepairOfOthers` |
 | Copies with different bad chunks were never combined. | Repair needed an intact copy on record. | `startReconstruction` reads the file from the damaged holders, and if that succeeds writes one copy. | `TestCopiesWithDifferentBadChunksAreCombined`, `TestLostFileTakesNoSlotAndIsReadRarely` |
 
-The declared uplink was rejected as the test for slowness: it includes the monthly cap, under which a peer still sends at full speed.
+Both the declared and the usable uplink must be low. The first includes the monthly cap, under which a peer still sends at full speed, and the second can be older than a raised limit.
 
-**Still possible.** A modified peer that reports a fast uplink, and answers only reads of one byte, keeps counting.
+**Still possible.** A peer that is this slow without a limit of its own, or that lies about its uplink, keeps counting while it answers reads of one byte.
 
 **Cost.** A reconstruction reads the file twice. A file that is lost is read again after 2 s, doubling to about an hour.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -28,6 +29,9 @@ func (d *daemon) newMux() *link.Mux {
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
+		if err := checkOrderToken(d.bootID, request.OrderToken, time.Now()); err != nil {
+			return nil, err
+		}
 		return nil, d.store.Remove(request)
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
@@ -37,6 +41,9 @@ func (d *daemon) newMux() *link.Mux {
 		return nil, d.store.DiscardStaged(request.VolumeId, request.Placement)
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
+		if err := checkOrderToken(d.bootID, request.OrderToken, time.Now()); err != nil {
+			return nil, err
+		}
 		return nil, d.store.DropVolume(request)
 	})
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
@@ -50,7 +57,9 @@ func (d *daemon) newMux() *link.Mux {
 		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
 	})
 	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
-		return &wire.DamagedCopiesResponse{Generations: []byte(d.store.ListDamagedCopies(request.VolumeId))}, nil
+		return &wire.DamagedCopiesResponse{
+			Generations: []byte(d.store.ListDamagedCopies(request.VolumeId)), OrderToken: makeOrderToken(d.bootID, time.Now()),
+		}, nil
 	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		files, err := d.store.Locate(request.FileIds)

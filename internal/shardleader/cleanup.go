@@ -205,7 +205,7 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 // removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), false)
+	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
 	return errors.Join(deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 
@@ -218,7 +218,7 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 	key := makeHolderKey(volume, holder)
 	verdict, err := l.guardRemoval(ctx, key, evicted)
 	if err == nil {
-		err = l.sendRemoval(ctx, volume, holder, evicted.Subtract(verdict.needed), true)
+		err = l.sendRemoval(ctx, volume, holder, evicted.Subtract(verdict.needed), &verdict)
 	}
 	if err == nil && !verdict.needed.IsEmpty() {
 		return newNeededBytesError(key, verdict.needed)
@@ -226,14 +226,17 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 	return err
 }
 
-func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, isSurplus bool) error {
+// sendRemoval orders the removal of evicted copies that have passed the guard with verdict or, if that is nil, of dead generations.
+func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, verdict *removalVerdict) error {
 	for !generations.IsEmpty() {
 		files, batch, err := l.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
 		if err != nil || len(files) == 0 {
 			return err
 		}
-		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Surplus: isSurplus, Placement: holder.Placement}
-		if !isSurplus {
+		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Placement: holder.Placement}
+		if verdict != nil {
+			request.Surplus, request.OrderToken = true, verdict.orderToken
+		} else {
 			if files, err = l.excludeMarkedFiles(ctx, holderKey{volume.ID, holder.PeerID}, files); err != nil {
 				return err
 			}

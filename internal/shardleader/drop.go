@@ -71,7 +71,7 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent)}
+	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
 	_, err = wire.DropVolume.Call(orderContext, l.Network.Route(holder.PeerID), request)
 	if code := link.GetCode(err); code == link.CodeConflict || code == link.CodeFenced {
 		return l.revokeDrop(ctx, volume, holder)

@@ -112,23 +112,40 @@ type removalVerdict struct {
 	needed seqset.Set
 	// listed is the files that the holder reported as intact, if it was asked.
 	listed seqset.Set
+	// orderToken makes the peer refuse an order that arrives long after the verdict.
+	orderToken int64
 }
 
 // guardRemoval decides which of files the holder key may be ordered to remove now.
 func (l *Leader) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
-	verdict.redundant = l.listRedundantFiles(key)
-	if files = files.Intersect(l.getVolume(key.volumeID).Live); files.Subtract(verdict.redundant).IsEmpty() {
-		return verdict, nil
+	// stored is the files of which the holder may have bytes.
+	stored := files.Intersect(l.getVolume(key.volumeID).Live)
+	if !stored.Subtract(l.listRedundantFiles(key)).IsEmpty() {
+		intact, damaged, err := l.listStoredFiles(ctx, key)
+		if err != nil {
+			return verdict, err
+		}
+		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged))
+		l.verifyRemainingCopies(ctx, key, stored.Subtract(l.listRedundantFiles(key)))
 	}
-	intact, damaged, err := l.listStoredFiles(ctx, key)
-	if err != nil {
+	if verdict.orderToken, err = l.fetchOrderToken(ctx, key); err != nil {
 		return verdict, err
 	}
-	stored := files.Intersect(intact.Union(damaged))
-	l.verifyRemainingCopies(ctx, key, stored.Subtract(verdict.redundant))
-	verdict.listed, verdict.redundant = intact, l.listRedundantFiles(key)
+	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
+	verdict.redundant = l.listRedundantFiles(key)
 	verdict.needed, err = l.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(l.getVolume(key.volumeID).Live))
 	return verdict, err
+}
+
+// fetchOrderToken returns 0 for a peer of an earlier release.
+func (l *Leader) fetchOrderToken(ctx context.Context, key holderKey) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	response, err := wire.ListDamagedCopies.Call(ctx, l.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
+	if err != nil && link.GetCode(err) != link.CodeInvalid {
+		return 0, fmt.Errorf("get an order token from peer %016x: %w: %w", key.peerID, errOrderFailed, err)
+	}
+	return response.GetOrderToken(), nil
 }
 
 func newNeededBytesError(key holderKey, needed seqset.Set) error {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -253,6 +255,64 @@ func TestExcessOfLargeFileEndsWithoutReadBackOnlyIfProofsAgree(t *testing.T) {
 				if isDamaged {
 					s.requireDiskCopies(file, others...)
 				}
+			})
+		})
+	}
+}
+
+// suspendingNetwork holds back the first order that removes bytes, as the socket buffer of a suspended process does.
+type suspendingNetwork struct {
+	Network
+	simulation *simulation
+	orders     chan suspendedOrder
+}
+
+type suspendedOrder struct {
+	peerID  uint64
+	request link.Request
+}
+
+func (n suspendingNetwork) Route(peerID uint64) link.Caller {
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		removal := &wire.RemoveRequest{}
+		if request.Method == wire.DropVolume.ID || request.Method == wire.Remove.ID && proto.Unmarshal(request.Header, removal) == nil && removal.Surplus {
+			request.Header = slices.Clone(request.Header)
+			select {
+			case n.orders <- suspendedOrder{peerID, request}:
+				n.simulation.setOnline(false, peerID)
+				return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d is suspended", peerID)
+			default:
+			}
+		}
+		return n.Network.Route(peerID).Call(ctx, request)
+	})
+}
+
+func TestOrderThatWaitedAtSuspendedPeerKeepsLastCopy(t *testing.T) {
+	for name, isRelease := range map[string]bool{"drop": true, "eviction": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{12, 12, 4, 0}, func(s *simulation) {
+				orders := make(chan suspendedOrder)
+				s.configureTerm = func(_ context.Context, config *Config) { config.Network = suspendingNetwork{config.Network, s, orders} }
+				s.stopLeader()
+				s.startLeader()
+				file := s.uploadFiles(1, volumeFileSize)[0]
+				if holders := s.listDiskCopies(file); isRelease {
+					s.setLeaving(true, holders[0])
+				} else {
+					s.setOnline(false, holders[:2]...)
+					time.Sleep(4 * policyDay)
+					s.setOnline(true, holders[:2]...)
+				}
+				order := <-orders
+				s.loseCopies(true, s.listPeers(func(peer *mockPeer) bool { return peer.id != order.peerID })...)
+				time.Sleep(time.Minute)
+				s.setOnline(true, order.peerID)
+				if _, err := s.Route(order.peerID).Call(s.t.Context(), order.request); link.GetCode(err) != link.CodeAborted {
+					s.t.Fatalf("the delayed order returned %v; expected %v", err, link.CodeAborted)
+				}
+				time.Sleep(2 * policyDay)
+				s.requireReadable(3, file)
 			})
 		})
 	}

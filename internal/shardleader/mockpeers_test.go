@@ -411,6 +411,13 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 	})
 }
 
+func checkMockToken(token int64) error {
+	if token != 0 && time.Since(time.UnixMilli(token)) > wire.OrderTokenLifetime {
+		return link.Errorf(link.CodeAborted, "order_token has expired")
+	}
+	return nil
+}
+
 func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
 	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return nil, nil })
@@ -422,7 +429,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	})
 	if !peer.isFirstRelease {
 		wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
-			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId))}, nil
+			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), OrderToken: time.Now().UnixMilli()}, nil
 		})
 	}
 	if peer.answersProofs {
@@ -459,6 +466,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(peer.getPack(request.VolumeId).removed.Subtract(listed))}, nil
 	})
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
+		if err := checkMockToken(request.OrderToken); err != nil {
+			return nil, err
+		}
 		if n.onRemove != nil && len(request.Files) > 0 {
 			if err := n.onRemove(peer); err != nil {
 				return nil, err
@@ -491,6 +501,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.Empty{}, nil
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
+		if err := checkMockToken(request.OrderToken); err != nil {
+			return nil, err
+		}
 		if n.onDrop != nil {
 			n.onDrop(peer, request.VolumeId)
 		}

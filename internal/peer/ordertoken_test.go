@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"hash/crc32"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestRemovalOrderWithExpiredTokenIsRefused(t *testing.T) {
+	c, ctx := newFakeCluster(t, 1), t.Context()
+	g := c.gateways[c.addresses[0]]
+	invitation, _ := c.invite()
+	startPeer(t, t.TempDir(), invitation)
+	data := []byte("sixteen bytes...")
+	file := &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: int64(len(data))}
+	for volumeID, sendOrder := range map[uint64]func(token int64) error{
+		1: func(token int64) error {
+			_, err := wire.DropVolume.Call(ctx, g, &wire.DropVolumeRequest{VolumeId: 1, Placement: 1, OrderToken: token})
+			return err
+		},
+		2: func(token int64) error {
+			_, err := wire.Remove.Call(ctx, g, &wire.RemoveRequest{VolumeId: 2, Files: []*wire.FileEntry{file}, Surplus: true, Placement: 1, OrderToken: token})
+			return err
+		},
+	} {
+		request := &wire.AppendRequest{VolumeId: volumeID, Placement: 1, File: file, PayloadCrc32C: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))}
+		_, _, err := wire.Append.CallWithPayload(ctx, g, request, data)
+		testutil.RequireNoError(t, err)
+		for _, test := range []struct {
+			offsetMs            int64
+			orderCode, readCode link.Code
+		}{
+			{-wire.OrderTokenLifetime.Milliseconds() - 1, link.CodeAborted, link.CodeOK},
+			{1 << 40, link.CodeAborted, link.CodeOK},
+			{0, link.CodeOK, link.CodeNotFound},
+		} {
+			response, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: volumeID})
+			testutil.RequireNoError(t, err)
+			orderErr := sendOrder(response.OrderToken + test.offsetMs)
+			_, _, readErr := wire.Read.CallWithPayload(ctx, g, &wire.ReadRequest{VolumeId: volumeID, FileId: file.FileId, Length: 1}, nil)
+			if link.GetCode(orderErr) != test.orderCode || link.GetCode(readErr) != test.readCode {
+				t.Errorf("in volume %d, the order returned %v and the read %v; expected %+v", volumeID, orderErr, readErr, test)
+			}
+		}
+	}
+}
