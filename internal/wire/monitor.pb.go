@@ -406,8 +406,10 @@ type ShardUsage struct {
 	// By peer ID, the peer's files that are below floor, and those of them without a reachable copy.
 	FilesAtRisk      map[uint64]int64 `protobuf:"bytes,7,rep,name=files_at_risk,json=filesAtRisk,proto3" json:"files_at_risk,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	UnreachableFiles map[uint64]int64 `protobuf:"bytes,8,rep,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The unreachable files of which no peer has an intact copy on record.
+	LostFiles     int64 `protobuf:"varint,9,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -494,6 +496,13 @@ func (x *ShardUsage) GetUnreachableFiles() map[uint64]int64 {
 		return x.UnreachableFiles
 	}
 	return nil
+}
+
+func (x *ShardUsage) GetLostFiles() int64 {
+	if x != nil {
+		return x.LostFiles
+	}
+	return 0
 }
 
 type VolumeAtRisk struct {
@@ -1055,7 +1064,7 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\x11ShardUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\xad\x05\n" +
+	"totalsOnly\"\xcc\x05\n" +
 	"\n" +
 	"ShardUsage\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.holdfast.wire.ShardStatusR\x06status\x12\x1b\n" +
@@ -1065,7 +1074,9 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x03(\v2*.holdfast.wire.ShardUsage.StoredBytesEntryR\vstoredBytes\x12C\n" +
 	"\x0fvolumes_at_risk\x18\x06 \x03(\v2\x1b.holdfast.wire.VolumeAtRiskR\rvolumesAtRisk\x12N\n" +
 	"\rfiles_at_risk\x18\a \x03(\v2*.holdfast.wire.ShardUsage.FilesAtRiskEntryR\vfilesAtRisk\x12\\\n" +
-	"\x11unreachable_files\x18\b \x03(\v2/.holdfast.wire.ShardUsage.UnreachableFilesEntryR\x10unreachableFiles\x1a>\n" +
+	"\x11unreachable_files\x18\b \x03(\v2/.holdfast.wire.ShardUsage.UnreachableFilesEntryR\x10unreachableFiles\x12\x1d\n" +
+	"\n" +
+	"lost_files\x18\t \x01(\x03R\tlostFiles\x1a>\n" +
 	"\x10StoredBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
