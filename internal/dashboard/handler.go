@@ -160,7 +160,12 @@ func (d *Dashboard) getRepairChart(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return chartRepair(d.samples.listSamples(), rangeSeconds[span]), nil
+	samples := d.samples.listSamples()
+	// Without the catalog, the chart ends at the last sample.
+	if current, err := d.snapshot.getValue(request.Context()); err == nil && len(current.overview.MissingShards) == 0 {
+		samples = d.samples.listCurrentSamples(current.shards)
+	}
+	return chartRepair(samples, rangeSeconds[span]), nil
 }
 
 func (d *Dashboard) getOnlineChart(request *http.Request) (any, error) {

@@ -7,13 +7,15 @@ const stabilityClassCount = 5
 
 // Overview is the cluster's health at one time. File counts leave out the missing shards.
 type Overview struct {
-	TimeMs          int64    `json:"time_ms"`
-	IsReplay        bool     `json:"is_replay"`
-	Target          uint32   `json:"target"`
-	Floor           uint32   `json:"floor"`
-	ShardCount      int      `json:"shard_count"`
-	MissingShards   []int    `json:"missing_shards,omitempty"`
-	MissingGateways []string `json:"missing_gateways,omitempty"`
+	TimeMs                  int64    `json:"time_ms"`
+	IsReplay                bool     `json:"is_replay"`
+	Target                  uint32   `json:"target"`
+	Floor                   uint32   `json:"floor"`
+	ShardCount              int      `json:"shard_count"`
+	MissingShards           []int    `json:"missing_shards,omitempty"`
+	MissingGateways         []string `json:"missing_gateways,omitempty"`
+	CoordinatorCount        int      `json:"coordinator_count"`
+	MissingCoordinatorCount int      `json:"missing_coordinator_count"`
 
 	PeerCount        int            `json:"peer_count"`
 	PeersByState     map[string]int `json:"peers_by_state"`
@@ -22,13 +24,15 @@ type Overview struct {
 	// UplinkBytesPerSecond is the capacity of the online peers, or 0 if none has a known rate.
 	UplinkBytesPerSecond float64 `json:"uplink_bytes_per_second"`
 
-	FileCount              int64          `json:"file_count"`
-	FileBytes              int64          `json:"file_bytes"`
-	FilesByReachableCopies []int64        `json:"files_by_reachable_copies"`
-	FilesAtRisk            int64          `json:"files_at_risk"`
-	OverLimitFiles         int64          `json:"over_limit_files"`
-	ActiveTransfers        int64          `json:"active_transfers"`
-	VolumesAtRisk          []VolumeAtRisk `json:"volumes_at_risk"`
+	FileCount              int64   `json:"file_count"`
+	FileBytes              int64   `json:"file_bytes"`
+	FilesByReachableCopies []int64 `json:"files_by_reachable_copies"`
+	FilesAtRisk            int64   `json:"files_at_risk"`
+	// LostFiles are unreachable, and have no intact copy on an absent peer either.
+	LostFiles       int64          `json:"lost_files"`
+	OverLimitFiles  int64          `json:"over_limit_files"`
+	ActiveTransfers int64          `json:"active_transfers"`
+	VolumesAtRisk   []VolumeAtRisk `json:"volumes_at_risk"`
 
 	Stability [stabilityClassCount]StabilityClass `json:"stability"`
 	Capacity  Capacity                            `json:"capacity"`
@@ -54,6 +58,8 @@ type Capacity struct {
 	QuotaBytes  int64 `json:"quota_bytes"`
 	StoredBytes int64 `json:"stored_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
+	// UnlimitedPeerCount is the number of peers without a quota, which add nothing to QuotaBytes and FreeBytes.
+	UnlimitedPeerCount int `json:"unlimited_peer_count"`
 	// GrowthBytesPerDay counts every copy. It is nil until the samples span minGrowthSpan, or while a shard is missing.
 	GrowthBytesPerDay *float64 `json:"growth_bytes_per_day"`
 	// DaysLeft is nil unless the growth is positive.
@@ -69,7 +75,7 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 		if shard.GetStatus() != nil {
 			statuses = append(statuses, shard.Status)
 		}
-		risks = append(risks, shard.GetVolumesAtRisk()...)
+		risks, o.LostFiles = append(risks, shard.GetVolumesAtRisk()...), o.LostFiles+shard.GetLostFiles()
 	}
 	total := wire.SumShardStatuses(statuses)
 	o.ShardCount, o.AcceptingUploads = len(shards), len(o.MissingShards) == 0 && total.IsAcceptingUploads()
@@ -118,7 +124,9 @@ func (s *snapshot) summarizePeers() {
 		class.PeerCount++
 		class.StoredBytes += peer.StoredBytes
 		class.ReadCount += peer.ReadCount
-		o.Capacity.QuotaBytes += peer.QuotaBytes
+		if o.Capacity.QuotaBytes += peer.QuotaBytes; peer.QuotaBytes == 0 {
+			o.Capacity.UnlimitedPeerCount++
+		}
 		o.Capacity.StoredBytes += peer.StoredBytes
 		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.StoredBytes)
 	}

@@ -20,7 +20,10 @@ type Risks struct {
 	Volunteers []Volunteer  `json:"volunteers"`
 	// HasAllNames is false when a file without a name may have one that the search did not reach.
 	HasAllNames bool `json:"has_all_names"`
+	// IsComplete is false when a shard did not answer, so that its files and their volunteers are missing.
+	IsComplete bool `json:"is_complete"`
 
+	// searchDuration is zero if a shard's search failed, because a timeout is no measure of its cost.
 	searchDuration time.Duration
 }
 
@@ -71,7 +74,7 @@ func (d *Dashboard) loadRisks(ctx context.Context, _ *Risks) (*Risks, error) {
 	if err != nil {
 		return nil, err
 	}
-	risks := &Risks{Files: []FileAtRisk{}, Volunteers: current.volunteers, HasAllNames: true}
+	risks := &Risks{Files: []FileAtRisk{}, Volunteers: current.volunteers, HasAllNames: true, IsComplete: len(current.overview.MissingShards) == 0}
 	var fileIDs [][]byte
 	for _, volume := range current.volumesAtRisk {
 		for _, entry := range volume.Files {
@@ -88,13 +91,16 @@ func (d *Dashboard) loadRisks(ctx context.Context, _ *Risks) (*Risks, error) {
 		return risks, nil
 	}
 	startTime := time.Now()
-	for _, response := range d.findNames(ctx, uint32(current.overview.ShardCount), fileIDs) {
+	responses := d.findNames(ctx, uint32(current.overview.ShardCount), fileIDs)
+	if !slices.Contains(responses, nil) {
+		risks.searchDuration = time.Since(startTime)
+	}
+	for _, response := range responses {
 		risks.HasAllNames = risks.HasAllNames && response != nil && !response.IsTruncated
 		for index := range risks.Files {
 			risks.Files[index].Name = cmp.Or(risks.Files[index].Name, string(response.GetNames()[uint32(index)]))
 		}
 	}
-	risks.searchDuration = time.Since(startTime)
 	return risks, nil
 }
 

@@ -83,6 +83,16 @@ func (l *sampleLog) listSamples() []sample {
 	return l.state.Samples
 }
 
+// listCurrentSamples is listSamples with a further sample of shards, which is not stored.
+func (l *sampleLog) listCurrentSamples(shards []*wire.ShardUsage) []sample {
+	l.mutex.Lock()
+	current := sampleLog{state: l.state}
+	l.mutex.Unlock()
+	current.state.Samples = slices.Clip(current.state.Samples)
+	current.addSample(shards)
+	return current.state.Samples
+}
+
 // addSample appends the sum of all shards.
 func (l *sampleLog) addSample(shards []*wire.ShardUsage) {
 	l.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -31,6 +32,9 @@ type Peer struct {
 	ReadBytes    int64   `json:"read_bytes"`
 	// UplinkBytesPerSecond is the lower of the declared and the measured rate, or 0 if neither is known.
 	UplinkBytesPerSecond int64 `json:"uplink_bytes_per_second"`
+	// LacksShards means that StoredBytes may be too low, and LacksGateways the same for the reads.
+	LacksShards   bool `json:"lacks_shards,omitempty"`
+	LacksGateways bool `json:"lacks_gateways,omitempty"`
 
 	id uint64
 	// searchText is the lower-case text that a search matches.
@@ -45,6 +49,8 @@ type snapshot struct {
 	overview      Overview
 	volumesAtRisk []*wire.VolumeAtRisk
 	volunteers    []Volunteer
+	// shards has nil for each that did not answer.
+	shards []*wire.ShardUsage
 	// orders memoizes the peers in each sort order.
 	orders sync.Map
 }
@@ -61,6 +67,15 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	reads, readsErr := &peerReads{}, error(nil)
 	if includesReads {
 		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
+	}
+	coordinators := d.config.Cluster.ListReplicas(wire.RootGroup)
+	var missingCoordinatorCount atomic.Int32
+	for _, coordinator := range coordinators {
+		group.Go(func() {
+			if _, err := call(ctx, wire.ReadRosterPage, coordinator, &wire.RosterPageRequest{}); err != nil {
+				missingCoordinatorCount.Add(1)
+			}
+		})
 	}
 	s := &snapshot{}
 	err := d.tryCoordinators(func(coordinator link.Caller) error { return s.readRoster(ctx, coordinator) })
@@ -81,7 +96,8 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 			s.overview.MissingShards = append(s.overview.MissingShards, index)
 		}
 	}
-	s.overview.MissingGateways = reads.missingGateways
+	s.shards, s.overview.MissingGateways = shards, reads.missingGateways
+	s.overview.CoordinatorCount, s.overview.MissingCoordinatorCount = len(coordinators), int(missingCoordinatorCount.Load())
 	s.addLoad(shards, reads)
 	s.summarize(directory, shards, d.samples.listSamples())
 	return s, nil
@@ -135,6 +151,7 @@ func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
 	}
 	for _, peer := range s.peers {
 		peer.ReadCount, peer.ReadBytes = reads.counts[peer.id], reads.bytes[peer.id]
+		peer.LacksShards, peer.LacksGateways = len(s.overview.MissingShards) > 0, len(reads.missingGateways) > 0
 	}
 }
 

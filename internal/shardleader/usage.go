@@ -120,9 +120,11 @@ func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable co
 		}
 		usage.VolumesAtRisk = append(usage.VolumesAtRisk, risk)
 	}
+	lost := reachable.listBelow(1)
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		if files := volume.ListCopies(holder); !files.IsEmpty() {
+			lost = lost.Subtract(files)
 			usage.StoredBytes[holder.PeerID] += estimateBytes(volume, files)
 			if risk != nil && !files.Intersect(belowFloor).IsEmpty() {
 				risk.PeerIds = append(risk.PeerIds, holder.PeerID)
@@ -133,4 +135,5 @@ func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable co
 			}
 		}
 	}
+	usage.LostFiles += lost.Count()
 }

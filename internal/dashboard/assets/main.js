@@ -1,5 +1,6 @@
 // Sign-in, polling and controls. The token is kept in this page's history entry, which survives a reload. No cookie,
-// storage or URL holds it, so other pages of the gateway's origin do not receive it.
+// storage or URL holds it, so other pages of the gateway's origin do not receive it. A page cannot change its tab's other
+// entries, so the tab counts its sign-outs, and an entry from before the latest one is discarded.
 import { createEmpty, createHTML, formatCount, formatTime } from "./dom.js";
 import * as panels from "./panels.js";
 import { listReadConditions, renderGateways, renderReadChart, renderReadTiles } from "./reads.js";
@@ -124,7 +125,7 @@ async function loadResource(name) {
   const result = await fetchJSON(...request, signal, resources[name].timeoutMs).then((data) => ({ data }), (error) => ({ error }));
   if (signal.aborted) return;
   delete controllers[name];
-  if (result.error?.status === 401) return signOut();
+  if (result.error?.status === 401) return signOut(`Signed out: ${result.error.message}.`);
   results[name] = result;
   resources[name].draw(result);
 }
@@ -139,8 +140,13 @@ function refreshResources() {
   refreshResource("overview")?.then(() => refreshResource("risks"));
 }
 
-function signOut() {
-  history.replaceState(null, "");
+const getSignOutCount = () => Number(sessionStorage.getItem("signOutCount"));
+const isSignedIn = () => history.state?.token && (history.state.signOutCount ?? 0) === getSignOutCount();
+
+// reason, if given, is shown on the sign-in form.
+function signOut(reason) {
+  sessionStorage.setItem("signOutCount", getSignOutCount() + 1);
+  history.replaceState(reason ? { reason } : null, "");
   location.reload();
 }
 
@@ -164,13 +170,13 @@ async function signIn(enteredToken) {
   token = enteredToken;
   getElement("sign-in").disabled = true;
   // Any failure but a refused token is shown in the panels.
-  const isRefused = !/^[!-~]+$/.test(token) || await fetchJSON("overview", {}).then((overview) => {
+  const refusal = !/^[!-~]+$/.test(token) ? "the token is invalid" : await fetchJSON("overview", {}).then((overview) => {
     if (overview.churn_group_count > maxDefaultChurnGroups) getElement("group").value = "time_zone";
-  }, (error) => error.status === 401);
-  history.replaceState(isRefused ? null : { token }, "");
-  if (isRefused) {
+  }, (error) => error.status === 401 && error.message);
+  history.replaceState(refusal ? null : { token, signOutCount: getSignOutCount() }, "");
+  if (refusal) {
     getElement("sign-in").disabled = false;
-    getElement("login-error").textContent = "The token is invalid or revoked.";
+    getElement("login-error").textContent = `Refused: ${refusal}.`;
     return;
   }
   getElement("login").remove();
@@ -185,7 +191,14 @@ getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(getElement("token").value.trim());
 });
-if (history.state?.token) signIn(history.state.token);
+if (isSignedIn()) {
+  signIn(history.state.token);
+} else {
+  getElement("login-error").textContent = history.state?.reason ?? "";
+  history.replaceState(null, "");
+}
+// The browser can also bring back a running page.
+addEventListener("pageshow", (event) => { if (event.persisted && token && !isSignedIn()) location.reload(); });
 
 let searchTimer;
 getElement("search").addEventListener("input", () => {
@@ -197,5 +210,5 @@ getElement("previous").addEventListener("click", () => loadPeerPage(offset - pag
 getElement("next").addEventListener("click", () => loadPeerPage(offset + pageSize));
 getElement("group").addEventListener("change", () => loadResource("online"));
 getElement("range").addEventListener("change", () => ["online", "repair"].forEach(loadResource));
-getElement("sign-out").addEventListener("click", signOut);
+getElement("sign-out").addEventListener("click", () => signOut());
 addEventListener("resize", () => Object.entries(results).forEach(([name, result]) => resources[name].draw(result)));

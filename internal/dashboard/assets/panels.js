@@ -8,6 +8,8 @@ import {
 const lowCapacityDays = 30;
 const isCatalogDown = (overview) => overview.missing_shards?.length === overview.shard_count;
 const getRiskTone = (overview) => (overview.files_by_reachable_copies[0] ? "critical" : overview.files_at_risk ? "warning" : "");
+const formatQuota = (bytes) => (bytes ? formatBytes(bytes) : "unlimited");
+const fsckCommand = '"holdfast fsck --names --cluster-file FILE"';
 const createMissingCatalog = () => createEmpty("No catalog shard answered.", "critical");
 
 // Returns every condition of the storage as [tone, text].
@@ -15,7 +17,9 @@ export function listStorageConditions(overview) {
   const unreachableCount = overview.files_by_reachable_copies[0], shards = overview.missing_shards;
   return [
     shards && ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`],
-    unreachableCount && ["critical", `${formatQuantity(unreachableCount, "file")} unreachable`],
+    overview.lost_files && ["critical", `${formatQuantity(overview.lost_files, "file")} without an intact copy on any peer`],
+    unreachableCount > overview.lost_files && ["critical", `${formatQuantity(unreachableCount - overview.lost_files, "file")} unreachable`],
+    overview.missing_coordinator_count && ["warning", `${overview.missing_coordinator_count} of ${overview.coordinator_count} coordinators did not answer`],
     !shards && !overview.accepting_uploads && ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"],
     overview.files_at_risk > unreachableCount && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
     overview.over_limit_files && ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`],
@@ -23,8 +27,8 @@ export function listStorageConditions(overview) {
   ].filter(Boolean);
 }
 
-function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, free_bytes: freeBytes }) {
-  const free = `${formatBytes(freeBytes)} free`;
+function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, free_bytes: freeBytes, unlimited_peer_count: unlimitedCount }) {
+  const free = `${formatBytes(freeBytes)} free${unlimitedCount ? `, besides ${formatQuantity(unlimitedCount, "peer")} without a quota` : ""}`;
   if (growth === null) return createTile("Capacity left", "–", `${free}; growth not measured yet`);
   if (days === null) return createTile("Capacity left", "Not growing", free);
   const value = days > 3650 ? "10+ years" : formatQuantity(Math.floor(days), "day");
@@ -122,37 +126,44 @@ export function renderRisks(risks, overview, selectPeer) {
   if (isCatalogDown(overview)) return createMissingCatalog();
   // The list is cached for longer than the count.
   if (!risks.files.length || !overview.files_at_risk) {
-    if (overview.files_at_risk) return createEmpty(`${formatQuantity(overview.files_at_risk, "file")} at risk. "holdfast fsck --names" lists them.`, "warning");
+    if (overview.files_at_risk) return createEmpty(`${formatQuantity(overview.files_at_risk, "file")} at risk. ${fsckCommand} lists them.`, "warning");
     if (overview.missing_shards) return createEmpty("None in the shards that answered.");
     return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
   }
   const rows = risks.files.map((file) => createRow({ title: `File ID ${file.file_id}` }, [
     createHTML("bdi", {}, file.name || `${risks.has_all_names ? "Unnamed file" : "File"} ${file.file_id.slice(0, 16)}…`),
     [createSwatch(file.reachable_copies ? "warning" : "critical"), String(file.reachable_copies)],
-    file.absent_holders.map((peer) => createPeerLink(peer, selectPeer)),
+    file.absent_holders.length || file.reachable_copies ? file.absent_holders.map((peer) => createPeerLink(peer, selectPeer)) : "None has an intact copy",
   ]));
+  const omittedCount = overview.files_by_reachable_copies[0] - risks.files.filter((file) => !file.reachable_copies).length;
+  const omission = omittedCount > 0 ? ` ${formatQuantity(omittedCount, "unreachable file is", "unreachable files are")} not shown.` : "";
   return [
     createHTML("div", { class: "scroll" }, createTable(["Name", "Online", "Absent holders"], rows)),
-    createNote(`Worst first: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.floor} copies online. "holdfast fsck --names" lists and names them all.`),
+    createNote(`From the worst volumes: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.floor} copies online.${omission} ${fsckCommand} lists and names them all.`),
   ];
 }
 
-export function renderVolunteers({ volunteers }, selectPeer) {
+export function renderVolunteers({ volunteers, is_complete: isComplete }, selectPeer) {
+  if (!volunteers.length && !isComplete) return createEmpty("Not known, because catalog shards did not answer.", "warning");
   if (!volunteers.length) return createEmpty("No absent peer is known to hold a file at risk.");
   const rows = volunteers.map(({ peer, files_at_risk: riskCount, unreachable_files: unreachableCount }) =>
     createRow({}, [createPeerLink(peer, selectPeer, createSwatch(peer.state)), formatCount(unreachableCount), formatCount(riskCount)]));
   return [
     createHTML("div", { class: "scroll" }, createTable(["Peer", "Unreachable", "At risk"], rows)),
-    createNote("Files that gain a copy when this volunteer's computer comes online."),
+    createNote(`Files that gain a copy when this volunteer's computer comes online.${isComplete ? "" : " Some catalog shards did not answer."}`),
   ];
 }
+
+// A sum that lacks a shard or a gateway is not shown.
+const formatStored = (peer) => (peer.lacks_shards ? "–" : formatBytes(peer.stored_bytes));
+const formatReads = (peer) => (peer.lacks_gateways ? "–" : formatCount(peer.read_count));
 
 export function renderPeers(page, selectedID, selectPeer) {
   if (!page.peers.length) return createEmpty("No peers match.");
   return createTable(["Name", "State", "Churn group", "Availability", "Stored", "Quota", "Reads"], page.peers.map((peer) =>
     createRow({ class: peer.peer_id === selectedID ? "selected" : "" }, [
       createPeerLink(peer, selectPeer), [createSwatch(peer.state), peer.state], peer.churn_group, formatPercent(peer.availability),
-      formatBytes(peer.stored_bytes), formatBytes(peer.quota_bytes), formatCount(peer.read_count),
+      formatStored(peer), formatQuota(peer.quota_bytes), formatReads(peer),
     ])));
 }
 
@@ -160,7 +171,7 @@ export function renderUptime(width, uptime) {
   const online = sumValues(uptime.online_seconds), observed = online + sumValues(uptime.offline_seconds);
   const title = createHTML("p", { class: "note" }, createHTML("bdi", {}, createHTML("b", {}, uptime.peer.name)), ` · ${uptime.peer.peer_id}`);
   const { peer } = uptime;
-  const details = createNote(`${peer.state} · churn group ${peer.churn_group} · ${formatBytes(peer.stored_bytes)} of ${formatBytes(peer.quota_bytes)} · ${formatQuantity(peer.read_count, "read")}`);
+  const details = createNote(`${peer.state} · churn group ${peer.churn_group} · ${formatStored(peer)} of ${formatQuota(peer.quota_bytes)} · reads: ${formatReads(peer)}`);
   if (!observed) return [title, details, createEmpty("This peer has not been observed yet.")];
   return [
     title, details, drawHeatMap(width, uptime),
