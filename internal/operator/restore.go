@@ -101,7 +101,7 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++
 	now := time.Now()
-	directory = s.mergeGatewayDirectories(ctx, directory, now)
+	directory = s.mergeGatewayDirectories(ctx, directory, backup, now)
 	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: now.UnixMilli(), HasBackup: backup != nil}
 	if err := catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs)); err != nil {
 		return err

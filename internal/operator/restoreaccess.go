@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // mergeGatewayDirectories returns a restore's directory with the revocations and numbers of copies of the gateways that
 // answer, and with an epoch time above theirs and the backup's. The other gateways send their revocations when they
 // reach the new cluster.
-func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, now time.Time) *wire.Directory {
+func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, backup *Backup, now time.Time) *wire.Directory {
 	answers := make([]*wire.Directory, len(directory.GatewayAddresses))
 	var calls sync.WaitGroup
 	for index, address := range directory.GatewayAddresses {
@@ -31,11 +32,30 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 	merged := proto.CloneOf(directory)
 	merged.EpochTimeMs = max(now.UnixMilli(), directory.EpochTimeMs+1)
 	for _, answer := range answers {
+		if backup != nil {
+			answer = inferRevocations(backup.Directory, answer)
+		}
 		merged = merged.MergeRevocations(answer)
 		raiseCopyCounts(merged.Settings, answer.GetSettings())
 		merged.EpochTimeMs = max(merged.EpochTimeMs, answer.GetEpochTimeMs()+1)
 	}
 	return merged
+}
+
+// inferRevocations returns answer, which may be nil, with the revocations that it made since saved and did not record,
+// as before catalog version 3. Only a later version of the same epoch shows them.
+func inferRevocations(saved, answer *wire.Directory) *wire.Directory {
+	if answer.GetEpoch() != saved.Epoch || answer.GetVersion() <= saved.Version {
+		return answer
+	}
+	inferred := proto.CloneOf(answer)
+	inferred.CatalogVersion = max(inferred.CatalogVersion, wire.CatalogVersion3)
+	for _, credential := range saved.Credentials {
+		if !slices.ContainsFunc(answer.Credentials, func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }) {
+			inferred.RevokedAccessKeys = append(inferred.RevokedAccessKeys, credential.AccessKey)
+		}
+	}
+	return inferred
 }
 
 // closePublicBuckets ends anonymous reads in a chunk of a backup, because they may have been ended since. It returns the

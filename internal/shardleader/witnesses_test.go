@@ -2,10 +2,12 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -113,6 +115,29 @@ func TestOrdersOnRecordWaitForConfirmation(t *testing.T) {
 			s.t.Errorf("after the confirmation, the file is on the peers %v; expected none", copies)
 		}
 	})
+}
+
+// One dead gateway must not block removals for good, so the leader cannot wait for a witness without a limit.
+func TestWitnessThatReturnsAfterTimeoutSavesFile(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file, entry := s.uploadReferencedFile()
+		position := s.restartUnconfirmed("absent in the lost history", "witness")
+		for range 2 {
+			s.reportPosition("absent in the lost history", position)
+			time.Sleep(absentWitnessTimeout)
+		}
+		if err := s.deleteReference(entry); link.GetCode(err) != link.CodeUnavailable {
+			s.require(err)
+		}
+		time.Sleep(time.Minute)
+		position.ChangeCount++ // The file got a second name.
+		s.reportPosition("witness", position)
+		if len(s.listDiskCopies(file)) == 0 {
+			symptom = errors.New("the file was deleted with its first name, although the lost history gave it another")
+		}
+	})
+	testutil.ExpectFailure(t, "A rollback that no reachable witness knows of", symptom)
 }
 
 func TestSufficientWitnesses(t *testing.T) {
