@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const (
@@ -178,6 +179,33 @@ func TestRestoreOfDeleteKeepsLaterAcknowledgement(t *testing.T) {
 			c.recoverAfterReopening(file)
 		})
 	}
+}
+
+// All servers start from old disks, and the peers of the lost history are offline, so nothing shows the first rollback.
+func TestUndetectedAcknowledgementOutlastsSecondRollback(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(12), 3
+	})
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath, servers := c.takeBackup(), append(c.ListNodes(localcluster.RoleGateway), c.coordinators...)
+	c.ApplyToNodes(c.KillNode, servers...)
+	c.ApplyToNodes(c.KillNode, c.listOtherPeers(holders)...)
+	restoreDisks := c.CopyDisks(servers...)
+	c.ApplyToNodes(c.StartNode, servers...)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	restoreDisks()
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.ApplyToNodes(c.StartNode, c.listOtherPeers(holders)...)
+	c.ApplyToNodes(c.StartNode, servers...)
+	c.waitForRunningPeers()
+	c.Upload(file.Content)
+	c.restoreBackup(backupPath, holders...)
+	var symptom error
+	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 0 {
+		symptom = fmt.Errorf("recover deleted %d files", report.DeletedFiles)
+	}
+	testutil.ExpectFailure(t, "a restore after an undetected rollback deletes a file that was stored again in between", symptom)
 }
 
 func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
