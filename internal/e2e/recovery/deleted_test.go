@@ -61,13 +61,18 @@ func TestDeletedFileIsNotServedDuringOutage(t *testing.T) {
 func TestRefusedUploadIsNotServedAfterDelete(t *testing.T) {
 	c := startCluster(t, nil)
 	kept, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	content := clustertest.MakeContent(1000)
-	refused := clustertest.File{Content: content, Hash: fmt.Sprintf("%x", sha256.Sum256(content))}
 	c.ApplyToNodes(c.PauseNode, holders[2:]...)
-	response, err := c.SendRequest(0, http.MethodPut, "/v1/files", content)
-	if c.Require(err); response.StatusCode != http.StatusServiceUnavailable {
-		t.Fatalf("the upload to two peers has status %d; expected 503", response.StatusCode)
-	}
+	var refused clustertest.File
+	// A peer can still store an upload just after the signal.
+	c.WaitUntil(func() error {
+		refused.Content = clustertest.MakeContent(1000)
+		refused.Hash = fmt.Sprintf("%x", sha256.Sum256(refused.Content))
+		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", refused.Content)
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			err = fmt.Errorf("the upload to two peers has status %d; expected 503", response.StatusCode)
+		}
+		return err
+	})
 	c.ApplyToNodes(c.KillNode, holders...)
 	c.deleteByHash(refused)
 	c.beginOutage(holders[0], kept)
