@@ -93,6 +93,7 @@ func TestRisksNameFilesAndRankVolunteers(t *testing.T) {
 	expectEqual(t, "risks", risks, Risks{
 		Files:      []FileAtRisk{{FileID: "01", Name: "photos/a", ReachableCopies: 1, AbsentHolders: peers[1:2]}},
 		Volunteers: []Volunteer{{peers[2], 1, 1}, {peers[1], 7, 0}},
+		IsComplete: true,
 	})
 }
 
