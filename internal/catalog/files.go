@@ -193,6 +193,9 @@ func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
 	if volume := t.getVolume(command.VolumeId); volume != nil && volume.Pending.Contains(command.Generation) {
 		fileID := t.readManifestEntry(command.VolumeId, command.Generation).FileId
 		t.killFile(fileID, t.readFile(fileID))
+		if t.hasCatalogVersion3() {
+			t.recoverUnconfirmedCopy(fileID)
+		}
 	}
 }
 

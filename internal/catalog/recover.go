@@ -90,6 +90,10 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		outcome.MergedCount++
 		return
 	case HasGeneration(file):
+		// If the upload is aborted, these copies are the file's only ones.
+		if file.State == catalogpb.FileRecord_STATE_PENDING && t.hasCatalogVersion3() {
+			t.recordUnconfirmedCopy(command, entry)
+		}
 		outcome.DuplicateCount++
 		outcome.DuplicateGenerations = append(outcome.DuplicateGenerations, entry.Generation)
 		return
