@@ -13,8 +13,9 @@ key, if the upload sets no new header. A completion whose parts are all marked, 
 | Compare the completed content with the destination's | Rejected. A move from another key with equal content, as after an interruption, must succeed. |
 | Refuse UploadPartCopy from the own key | Rejected. Appending and truncating need it. |
 | Count a new `Content-Type` as a change | Failed with version 1 of the aws CLI, which guesses the type from the key in a move. That request equals the one of `cp --content-type`. |
+| Never count it | A second model tester showed that this broke `cp --content-type` for every client. It is now ignored only from that version. |
 
 **Tests.** `TestCopyOntoItsSourceNeedsAChange` and `TestMultipartCopyOntoItsSourceNeedsAChange`.
 
-**Cost.** A part's record has one more field, which older programs keep and ignore. A multipart copy onto itself that only changes the type, or only removes metadata,
+**Cost.** A part's record has one more field, which older programs keep and ignore. A multipart copy onto itself that only removes metadata, or with version 1 of the aws CLI only changes the type,
 is refused; CopyObject does both at any size.

@@ -314,7 +314,7 @@ func (c *s3Cluster) openNameStore() *names.Store {
 func TestNamesSweepWithClockAheadKeepsUploads(t *testing.T) {
 	c, ctx := startS3Cluster(t, nil), t.Context()
 	store, name := c.openNameStore(), names.Name{Bucket: *s3Bucket, Key: "video"}
-	uploadID := mustSucceed(store.CreateUpload(ctx, name, nil, nil))(t)
+	uploadID := mustSucceed(store.CreateUpload(ctx, name, &names.Upload{}))(t)
 	now := time.Now().AddDate(0, 1, 0)
 	if err := store.Sweep(ctx, now.Add(-time.Hour), now.Add(-names.UploadTimeout)); err == nil {
 		t.Error("the sweep succeeded; expected an error about the clock")

@@ -37,18 +37,18 @@ func newNoUploadError(name Name, uploadID string) error {
 	return fmt.Errorf("%w: upload ID %.100q of %v; it may have been completed or aborted, or have expired", ErrNoUpload, uploadID, name)
 }
 
-// CreateUpload starts a multipart upload. checksum names the algorithm of the object's checksum, or is nil.
-func (s *Store) CreateUpload(ctx context.Context, name Name, headers []*wire.ObjectHeader, checksum *wire.ObjectChecksum) (uploadID string, err error) {
+// CreateUpload starts a multipart upload. It sets the times of upload, which describes the object.
+func (s *Store) CreateUpload(ctx context.Context, name Name, upload *Upload) (uploadID string, err error) {
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
 		return "", err
 	}
 	nowMs := time.Now().UnixMilli()
+	upload.CreatedMs, upload.ModifiedMs = nowMs, nowMs
 	// IDs have one length, so none is a prefix of another, and they sort by age.
 	uploadID = fmt.Sprintf("%012x%.26s", nowMs, rand.Text())
 	_, err = s.changeName(ctx, shard, &wire.ChangeName{
-		Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID,
-		Upload: &Upload{CreatedMs: nowMs, ModifiedMs: nowMs, Headers: headers, Checksum: checksum},
+		Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Upload: upload,
 	})
 	return uploadID, err
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -82,8 +83,8 @@ type exchange struct {
 	signature *signature
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
 	publicBucket *names.PublicBucket
-	// sourceHashText is the SHA-256 that CopyObject expects of its source, or empty.
-	sourceHashText string
+	// expectedHash is the SHA-256 that CopyObject or CreateMultipartUpload expects of its object, or empty.
+	expectedHash []byte
 	// body is nil for a request without one.
 	body *httpbody.Reader
 	// status is zero until the response starts.
@@ -192,10 +193,10 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
 		return found, err
 	}
-	if found.isCopy {
-		// In a copy, this header describes the source and not the body.
-		e.sourceHashText = request.Header.Get("X-Holdfast-Sha256")
-		request.Header.Del("X-Holdfast-Sha256")
+	if !slices.Contains(bodyOperations, found.name) {
+		if err := e.takeExpectedHash(); err != nil {
+			return found, err
+		}
 	}
 	return found, e.checkUnusedBody(found.name)
 }

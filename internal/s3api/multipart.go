@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -62,7 +63,7 @@ func (h *Handler) createUpload(e *exchange) error {
 	if err := cmp.Or(headersErr, checksumErr); err != nil {
 		return err
 	}
-	uploadID, err := h.Names.CreateUpload(e.ctx, e.name, headers, checksum)
+	uploadID, err := h.Names.CreateUpload(e.ctx, e.name, &names.Upload{Headers: headers, Checksum: checksum, ExpectedSha256: e.expectedHash})
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (h *Handler) copyPart(e *exchange) error {
 		return h.Names.Visit(e.ctx, source, func(object *names.Object) error {
 			slice, err := h.sliceSource(e, object, upload.Checksum.GetAlgorithm())
 			if err == nil {
-				slice.IsSelfCopy = source == e.name && !hasNewHeader(upload.Headers, object)
+				slice.IsSelfCopy = source == e.name && !hasNewHeader(upload.Headers, object, e.request.UserAgent())
 				part, err = h.Names.PutSlice(e.ctx, e.name, e.getUploadID(), partNumber, slice)
 			}
 			return err
@@ -280,7 +281,24 @@ func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completio
 	if completion.Condition, err = parseCondition(e.request.Header); err == nil {
 		err = planChecksum(e.request.Header, &completion)
 	}
+	if err == nil {
+		err = planHashCheck(upload.ExpectedSha256, &completion)
+	}
 	return completion, err
+}
+
+// planHashCheck verifies the object's SHA-256, or arranges that if the parts must be joined first.
+func planHashCheck(expectedHash []byte, completion *names.Completion) error {
+	if len(expectedHash) == 0 || names.IsWholeFile(completion.Parts) {
+		return checkExpectedHash(expectedHash, completion.Parts[0].Sha256)
+	}
+	digest, checksumDigest, verifyChecksum := sha256.New(), io.Discard, func() error { return nil }
+	if completion.Digest != nil {
+		checksumDigest, verifyChecksum = completion.Digest, completion.Verify
+	}
+	completion.Digest = io.MultiWriter(digest, checksumDigest)
+	completion.Verify = func() error { return cmp.Or(checkExpectedHash(expectedHash, digest.Sum(nil)), verifyChecksum()) }
+	return nil
 }
 
 // selectParts returns the stored parts that a client lists.

@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -12,14 +14,19 @@ import (
 
 func newSelfCopyError(name names.Name) error {
 	return newError(codeInvalidRequest, "%v would be copied onto itself, which would let a move delete it; "+
-		"to replace its content type or metadata, use CopyObject with x-amz-metadata-directive: REPLACE", name)
+		"to replace its content type or metadata, send one CopyObject with the directive REPLACE, as aws s3api copy-object does at any size", name)
 }
 
-// hasNewHeader reports whether the headers of a multipart upload have a value that object lacks. A move sends fewer
-// headers than the object has, and a Content-Type that it guessed from the key, so neither shows a wish to change them.
-func hasNewHeader(headers []*wire.ObjectHeader, object *names.Object) bool {
+// hasNewHeader reports whether the headers of a multipart upload have a value that a response for object lacks. A move
+// may send fewer headers than the object has, so an omitted one shows no wish to remove it.
+func hasNewHeader(headers []*wire.ObjectHeader, object *names.Object, userAgent string) bool {
 	return slices.ContainsFunc(headers, func(header *wire.ObjectHeader) bool {
-		return header.Name != "Content-Type" && string(header.Value) != names.GetHeader(object, header.Name)
+		current := names.GetHeader(object, header.Name)
+		if header.Name != "Content-Type" {
+			return string(header.Value) != current
+		}
+		// Version 1 of the aws CLI guesses the type from the key, in a move too.
+		return string(header.Value) != cmp.Or(current, defaultTypeValue[0]) && !strings.HasPrefix(userAgent, "aws-cli/1.")
 	})
 }
 

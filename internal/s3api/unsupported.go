@@ -55,7 +55,7 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Copy-Source-If-", operations: []string{"CopyObject", "UploadPartCopy"}},
 	{prefix: "X-Amz-Copy-Source-", operations: noOperations},
 	{prefix: "X-Amz-Copy-Source"},
-	{prefix: "X-Holdfast-Sha256", operations: []string{"PutObject", "UploadPart", "CopyObject"}, isIgnoredInReads: true},
+	{prefix: "X-Holdfast-Sha256", operations: []string{"PutObject", "UploadPart", "CopyObject", "CreateMultipartUpload"}, isIgnoredInReads: true},
 	{prefix: "X-Holdfast-", operations: noOperations, isIgnoredInReads: true},
 	{prefix: "If-Match", operations: conditionalOperations},
 	{prefix: "If-None-Match", operations: conditionalOperations, isIgnoredInReads: true},

@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
 	"net/url"
@@ -121,6 +123,24 @@ func checkSourceConditions(header http.Header, source *names.Object) error {
 	return nil
 }
 
+// takeExpectedHash handles X-Holdfast-Sha256 in a request whose object is not its body. s3cmd sends it back in copies.
+func (e *exchange) takeExpectedHash() (err error) {
+	text := e.request.Header.Get("X-Holdfast-Sha256")
+	e.request.Header.Del("X-Holdfast-Sha256")
+	if e.expectedHash, err = hex.DecodeString(text); text != "" && (err != nil || len(e.expectedHash) != sha256.Size) {
+		return newError(codeInvalidDigest, "x-holdfast-sha256 is %.100q; expected 64 hexadecimal digits", text)
+	}
+	return nil
+}
+
+// checkExpectedHash accepts any content if expected is empty.
+func checkExpectedHash(expected, actual []byte) error {
+	if len(expected) > 0 && !bytes.Equal(expected, actual) {
+		return newError(codeBadDigest, "x-holdfast-sha256 is %x, but that of the content is %x", expected, actual)
+	}
+	return nil
+}
+
 type copyResult struct {
 	ETag         string
 	LastModified string
@@ -145,11 +165,8 @@ func (h *Handler) copyObject(e *exchange) error {
 		return newError(codeInvalidArgument, "x-amz-metadata-directive is %.40q; expected COPY or REPLACE", directive)
 	}
 	editCopy := func(object *names.Object) error {
-		if err := checkSourceConditions(header, object); err != nil {
+		if err := cmp.Or(checkSourceConditions(header, object), checkExpectedHash(e.expectedHash, object.Sha256)); err != nil {
 			return err
-		}
-		if e.sourceHashText != "" && !strings.EqualFold(e.sourceHashText, hex.EncodeToString(object.Sha256)) {
-			return newError(codeBadDigest, "x-holdfast-sha256 is %.100q, but that of the source is %x", e.sourceHashText, object.Sha256)
 		}
 		hasNewChecksum := algorithm != "" && algorithm != object.Checksum.GetAlgorithm()
 		if directive == "REPLACE" {

@@ -703,6 +703,8 @@ type MultipartRecord struct {
 	Headers    []*ObjectHeader `protobuf:"bytes,3,rep,name=headers,proto3" json:"headers,omitempty"`
 	// The checksum that the object will have, without its digest.
 	Checksum *ObjectChecksum `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The SHA-256 that the object must have, or empty.
+	ExpectedSha256 []byte `protobuf:"bytes,5,opt,name=expected_sha256,json=expectedSha256,proto3" json:"expected_sha256,omitempty"`
 	// The latest modified_ms of the key's deleted versions, which the ChangeLog may forget before the upload ends.
 	DeletedModifiedMs int64 `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -763,6 +765,13 @@ func (x *MultipartRecord) GetHeaders() []*ObjectHeader {
 func (x *MultipartRecord) GetChecksum() *ObjectChecksum {
 	if x != nil {
 		return x.Checksum
+	}
+	return nil
+}
+
+func (x *MultipartRecord) GetExpectedSha256() []byte {
+	if x != nil {
+		return x.ExpectedSha256
 	}
 	return nil
 }
@@ -2330,14 +2339,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eObjectChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\xf3\x01\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\x9c\x02\n" +
 	"\x0fMultipartRecord\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
 	"modifiedMs\x125\n" +
 	"\aheaders\x18\x03 \x03(\v2\x1b.holdfast.wire.ObjectHeaderR\aheaders\x129\n" +
-	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\x12.\n" +
+	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\x12'\n" +
+	"\x0fexpected_sha256\x18\x05 \x01(\fR\x0eexpectedSha256\x12.\n" +
 	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +

@@ -90,10 +90,10 @@ func TestCopyOntoItsSourceNeedsAChange(t *testing.T) {
 }
 
 // copyInParts copies ranges of sourceKey to input.Key, and returns the completion's error code.
-func (c testCluster) copyInParts(input s3.CreateMultipartUploadInput, sourceKey string, ranges ...string) string {
+func (c testCluster) copyInParts(input s3.CreateMultipartUploadInput, sourceKey string, ranges []string, options ...func(*s3.Options)) string {
 	c.T.Helper()
 	input.Bucket = bucket
-	upload, err := c.s3.CreateMultipartUpload(c.T.Context(), &input)
+	upload, err := c.s3.CreateMultipartUpload(c.T.Context(), &input, options...)
 	c.Require(err)
 	var parts []types.CompletedPart
 	for index, byteRange := range ranges {
@@ -122,18 +122,46 @@ func TestMultipartCopyOntoItsSourceNeedsAChange(t *testing.T) {
 		ranges                        []string
 	}{
 		{"no headers", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key}, whole},
-		{"a guessed type", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, ContentType: new("video/mp4")}, whole},
+		{"the default type", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, ContentType: new("binary/octet-stream")}, whole},
+		{"a new type", "video", "", s3.CreateMultipartUploadInput{Key: key, ContentType: new("video/mp4")}, whole},
 		{"an interrupted move from another key", "equal", "", s3.CreateMultipartUploadInput{Key: key}, whole},
 		{"new metadata", "video", "", s3.CreateMultipartUploadInput{Key: key, Metadata: metadata}, whole},
 		{"the same metadata", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, Metadata: metadata}, whole},
 		{"omitted metadata", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key}, []string{"bytes=0-5242880"}},
 		{"a truncation", "video", "", s3.CreateMultipartUploadInput{Key: key}, []string{"bytes=0-9"}},
 	} {
-		if code := c.copyInParts(test.input, test.sourceKey, test.ranges...); code != test.expectedCode {
+		if code := c.copyInParts(test.input, test.sourceKey, test.ranges); code != test.expectedCode {
 			t.Errorf("%s: the error is %q; expected %q", test.name, code, test.expectedCode)
 		}
 	}
 	c.requireContent("video", content[:10])
+
+	c.s3 = s3.New(c.s3.Options(), func(options *s3.Options) { options.HTTPClient = userAgentClient("aws-cli/1.45.11") })
+	if code := c.copyInParts(s3.CreateMultipartUploadInput{Key: new("equal"), ContentType: new("video/mp4")}, "equal", whole); code != "InvalidRequest" {
+		t.Errorf("a guessed type: the error is %q; expected InvalidRequest", code)
+	}
+}
+
+// userAgentClient replaces the User-Agent, which no signature covers.
+type userAgentClient string
+
+func (c userAgentClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("User-Agent", string(c))
+	return http.DefaultClient.Do(request)
+}
+
+func TestMultipartUploadChecksItsDeclaredHash(t *testing.T) {
+	c, content := startCluster(t), clustertest.MakeContent(1000)
+	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/source", content)
+	for _, copiedBytes := range []int{1000, 10} {
+		for hashedBytes, expectedCode := range map[int]string{copiedBytes: "", 1: "BadDigest"} {
+			hashHeader := addHeader("X-Holdfast-Sha256", fmt.Sprintf("%x", sha256.Sum256(content[:hashedBytes])))
+			ranges := []string{fmt.Sprint("bytes=0-", copiedBytes-1)}
+			if code := c.copyInParts(s3.CreateMultipartUploadInput{Key: new("copy")}, "source", ranges, hashHeader); code != expectedCode {
+				t.Errorf("%d bytes with the hash of %d: the error is %q; expected %q", copiedBytes, hashedBytes, code, expectedCode)
+			}
+		}
+	}
 }
 
 // sendRawPut sends a PUT over HTTP/1.1, in which rest follows the Host header. It returns the first response's status.
