@@ -16,3 +16,7 @@ Keeping the old ID under any valid invitation was rejected: whoever has a leaked
 
 **Cost.** A restarted peer waits up to 3 s longer for admission if a stalled gateway still lists its previous process. Gateways that cannot reach each other can still
 admit one process each, if those do not share a reachable home gateway.
+
+**Open.** Three processes on one computer that declare three ISPs are still three groups (`TestOneComputerIsOneChurnGroupWhateverItDeclares`, an expected failure).
+Counting one invitation and one address as one group was not built: to a gateway, the documented trial on one network looks exactly the same, as do all
+peers behind a TCP proxy, and those clusters would refuse every upload.

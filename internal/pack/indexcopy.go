@@ -69,6 +69,15 @@ func (x *index) restoreRecords(saved []record, packFile io.ReaderAt) (isChanged 
 	return isChanged, nil
 }
 
+// restoreLostRecords completes an index that was built from log, and reports whether it lacked records.
+func (x *index) restoreLostRecords(log *scannedLog, saved []record, packFile io.ReaderAt) (isChanged bool, err error) {
+	if isChanged, err = x.restoreRecords(saved, packFile); err != nil {
+		return false, err
+	}
+	hasOrphans, err := x.restoreOrphans(log, packFile)
+	return isChanged || hasOrphans, err
+}
+
 // restoreIndex completes the index of content from its copy. An I/O error of that copy matters only if the pack's own
 // index may lack records.
 func (p *pack) restoreIndex(content *packContent, packFile io.ReaderAt) error {
@@ -82,7 +91,7 @@ func (p *pack) restoreIndex(content *packContent, packFile io.ReaderAt) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && content.log.mayLackRecords() && !isSalvaging {
 		return err
 	}
-	content.isRestored, err = content.restoreRecords(saved, packFile)
+	content.isRestored, err = content.restoreLostRecords(&content.log, saved, packFile)
 	content.isCopyCurrent = slices.Equal(saved, content.listRecords())
 	return err
 }

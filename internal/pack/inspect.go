@@ -43,7 +43,7 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 			saved, _ = readIndexCopy(indexCopy, volumeID) // The records before an error are usable.
 			_ = indexCopy.Close()
 		}
-		found, err := inspectPack(zeroFillingReader{file}, volumeID, saved)
+		found, err := inspectPack(zeroFillingReader{file, osFile{File: file}.GetSize}, volumeID, saved)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
 		}
@@ -64,7 +64,7 @@ func inspectPack(file io.ReaderAt, volumeID uint64, saved []record) ([]CopyStatu
 		var copies []CopyStatus
 		hasNewFailure := false
 		loaded := buildIndex(log.records)
-		if _, err := loaded.restoreRecords(saved, file); err != nil {
+		if _, err := loaded.restoreLostRecords(log, saved, file); err != nil {
 			return nil, err
 		}
 		for _, entry := range loaded.entries {

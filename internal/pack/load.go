@@ -39,7 +39,7 @@ func (p *pack) load() error {
 	p.failure, p.isSalvaged, p.incompleteFileSize = nil, false, 0
 	p.pendingWork = pendingWork{needsRewrite: content.log.isDamaged || content.isRestored, hasUnsavedDamage: content.isTruncated}
 	if content.isRestored {
-		p.store.logger.Warn("pack index is damaged, and was completed from its copy", "path", p.path)
+		p.store.logger.Warn("pack index is damaged, and was completed from its copy and its later blocks", "path", p.path)
 	}
 	if p.pendingWork.needsRewrite || content.isTruncated || p.size > p.computeLiveBytes() {
 		p.noteGarbage()
@@ -131,7 +131,7 @@ func (p *pack) salvageIndex() {
 		return
 	}
 	defer file.Close()
-	content, err := p.readContent(file, zeroFillingReader{file})
+	content, err := p.readContent(file, zeroFillingReader{file, file.GetSize})
 	if err != nil {
 		return
 	}
@@ -151,7 +151,10 @@ func (p *pack) salvageIndex() {
 }
 
 // zeroFillingReader returns zeros for a range that meets an I/O error, so that the range looks damaged.
-type zeroFillingReader struct{ file io.ReaderAt }
+type zeroFillingReader struct {
+	file    io.ReaderAt
+	getSize func() (int64, error)
+}
 
 func (r zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := r.file.ReadAt(buffer, offset)
@@ -159,5 +162,9 @@ func (r zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return byteCount, err
 	}
 	clear(buffer[byteCount:])
-	return len(buffer), nil
+	size, err := r.getSize()
+	if err == nil && size < offset+int64(len(buffer)) {
+		return int(max(size-offset, 0)), io.EOF
+	}
+	return len(buffer), err
 }

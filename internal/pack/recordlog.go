@@ -128,8 +128,7 @@ type scannedLog struct {
 
 // mayLackRecords reports whether there is a sign that damage has removed committed records.
 func (l *scannedLog) mayLackRecords() bool {
-	_, hasWatermark := parseRecord([]byte(l.watermark), l.volumeID, watermarkOffset)
-	return l.isDamaged || !hasWatermark || uint64(l.recordCount) < l.syncedSlotCount
+	return l.mayLackBlocks() || uint64(l.recordCount) < l.syncedSlotCount
 }
 
 // readLog reads a pack's index blocks. It reads file data only for copies above the watermark, which a power loss
