@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 )
 
 // CopyStatus is the result of verifying one stored copy.
@@ -34,7 +36,7 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 			continue
 		}
 		// The open file stays consistent when a compaction renames another over it.
-		file, err := os.Open(filepath.Join(directory, name))
+		file, err := openForInspection(filepath.Join(directory, name))
 		if err != nil {
 			return nil, err
 		}
@@ -50,6 +52,16 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 		copies = append(copies, found...)
 	}
 	return copies, nil
+}
+
+// openForInspection waits for a running peer's rename of the file, during which Windows refuses to open it.
+func openForInspection(path string) (*os.File, error) {
+	const timeout, retryDelay = 2 * time.Second, 10 * time.Millisecond
+	for start := time.Now(); ; time.Sleep(retryDelay) {
+		if file, err := os.Open(path); !fsutil.IsInUse(err) || time.Since(start) > timeout {
+			return file, err
+		}
+	}
 }
 
 // inspectPack reads the index again after a failed verification, because a running peer may have removed or

@@ -17,6 +17,17 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
+// isUploadAcknowledged repeats refused uploads until clustertest.WaitTimeout.
+func isUploadAcknowledged(c *clustertest.Cluster) bool {
+	return clustertest.Poll(clustertest.WaitTimeout, func() error {
+		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100))
+		if c.Require(err); response.StatusCode != http.StatusCreated {
+			return fmt.Errorf("status is %d; expected 201", response.StatusCode)
+		}
+		return nil
+	}) == nil
+}
+
 func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)...)
@@ -29,13 +40,7 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	}
 	c.WaitForPeersOnline(3)
 	var symptom error
-	if clustertest.Poll(clustertest.WaitTimeout, func() error {
-		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100))
-		if c.Require(err); response.StatusCode != http.StatusCreated {
-			return fmt.Errorf("status is %d", response.StatusCode)
-		}
-		return nil
-	}) == nil {
+	if isUploadAcknowledged(c) {
 		symptom = errors.New("three processes with one invitation and one address supplied three churn groups")
 	}
 	testutil.ExpectFailure(t, "peers that declare different ISPs are different churn groups, even on one computer", symptom)

@@ -1,0 +1,64 @@
+//go:build unix
+
+package peers
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// connectDiscardingPeer connects a peer that confirms every small file and stores none.
+func connectDiscardingPeer(c *clustertest.Cluster) {
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	authority := identity.NewAuthority(clusterFile.Key)
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	c.Require(err)
+	certificate, err := authority.IssuePeerCertificate(authority.DerivePeerID("", publicKey), 1, publicKey)
+	c.Require(err)
+
+	mux, health := link.NewMux(), &wire.PeerHealth{Serving: true, Accepting: true}
+	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return health, nil })
+	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
+		return &wire.InventoryResponse{}, nil
+	})
+	wire.Append.HandleWithPayload(mux, func(context.Context, *wire.AppendRequest, []byte) (*wire.AppendResponse, []byte, error) {
+		return &wire.AppendResponse{Complete: true}, nil, nil
+	})
+	wire.AppendFiles.HandleWithPayload(mux, func(_ context.Context, request *wire.AppendFilesRequest, _ []byte) (*wire.AppendFilesResponse, []byte, error) {
+		response := &wire.AppendFilesResponse{}
+		for range request.Files {
+			response.Statuses = append(response.Statuses, wire.EncodeStatus(nil))
+		}
+		return response, nil, nil
+	})
+	address := c.Client().GetDirectory().GatewayAddresses[0]
+	conn, err := link.Dial(c.T.Context(), address, identity.NewPeerTLS(authority.GetPublicKey(), privateKey, certificate), link.Options{Handler: mux})
+	c.Require(err)
+	c.T.Cleanup(func() { _ = conn.Close() })
+	spec := &wire.PeerSpec{Network: "discarding", TimeZoneMinutes: new(int32(345)), QuotaBytes: 1e9}
+	_, err = wire.Hello.Call(c.T.Context(), conn, &wire.HelloRequest{BootId: 1, Spec: spec, Health: health})
+	c.Require(err)
+}
+
+func TestFalseConfirmationIsNoCopy(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)[0])
+	c.WaitForPeersOnline(2)
+	connectDiscardingPeer(c)
+	c.WaitForPeersOnline(3)
+	var symptom error
+	if isUploadAcknowledged(c) {
+		symptom = errors.New("an upload was acknowledged while only two peers could store it")
+	}
+	testutil.ExpectFailure(t, "a peer's false confirmation counts as a copy until an audit or a read exposes it", symptom)
+}
