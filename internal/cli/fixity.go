@@ -59,7 +59,7 @@ func checkReportPath(path string) error {
 
 func classifyFixity(object operator.ObjectResult) string {
 	switch {
-	case object.GoodCopies > 0 || len(object.Problems) == 0: // An empty object may have no file.
+	case object.GoodCopies > 0 || len(object.Problems) == 0 && object.AbsentCopies == 0: // An empty object may have no file.
 		return "pass"
 	case object.BadCopies == 0 && object.AbsentCopies > 0:
 		return "unverified"

@@ -125,6 +125,10 @@ func describeCheck(report *operator.CheckReport) string {
 		fmt.Fprintf(&text, ", %d %s", report.ProblemCounts[problem], problem)
 	}
 	text.WriteString("\n")
+	if count := report.ProblemCounts[wire.ProblemUnreadCopy]; count > 0 {
+		fmt.Fprintf(&text, "%d files have a copy whose read did not finish, and %d of them no verified copy; run the check again\n",
+			count, report.ProblemCounts[wire.ProblemUnverified])
+	}
 	if report.RecoveringShards > 0 {
 		fmt.Fprintf(&text, "%d shards went back in time and may lack files; run holdfast recover\n", report.RecoveringShards)
 	}
@@ -141,6 +145,9 @@ func describeCheck(report *operator.CheckReport) string {
 func getCheckError(report *operator.CheckReport) error {
 	if count := report.ProblemCounts[wire.ProblemLost] + report.ProblemCounts[wire.ProblemUnreachable] + report.DanglingNames; count > 0 {
 		return cliutil.WithExitCode(cliutil.ExitUnreadable, fmt.Errorf("%d files or names cannot be read", count))
+	}
+	if count := report.ProblemCounts[wire.ProblemUnverified]; count > 0 {
+		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("no copy of %d files could be verified", count))
 	}
 	problemCount := report.UnreferencedNames + report.UnrecordedCopies + report.RecoveringShards
 	for _, count := range report.ProblemCounts {

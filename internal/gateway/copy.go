@@ -47,6 +47,7 @@ type copyJob struct {
 
 	mutex       sync.Mutex
 	generations []uint64
+	damaged     []uint64
 	digests     map[uint64][]byte
 	failure     error
 }
@@ -89,6 +90,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	_ = files.Wait() // Failures are in job.failure.
 
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
+	answer.DamagedGenerations = []byte(seqset.Of(job.damaged...))
 	answer.IsDestinationFull = job.isDestinationFull.Load()
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
@@ -99,6 +101,9 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 func (j *copyJob) recordResult(file *wire.FileEntry, err error) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if j.request.DestinationPeerId == 0 && fetch.IsDamaged(err) {
+		j.damaged = append(j.damaged, file.GetGeneration())
+	}
 	if err == nil {
 		j.generations = append(j.generations, file.Generation)
 	} else if j.failure == nil {

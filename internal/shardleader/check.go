@@ -193,24 +193,41 @@ func selectFiles(volume *catalog.Volume, files seqset.Set) *catalog.Volume {
 	return &view
 }
 
-// volumeCheck has the files with each problem, and the bad copies by holder index.
+// volumeCheck has the files with each problem, and what was found of each holder.
 type volumeCheck struct {
-	volume    *catalog.Volume
-	problems  map[string]seqset.Set
-	badCopies []seqset.Set
-	// wasOnline is fixed before the verification, so that a holder that returns meanwhile does not count as verified.
-	wasOnline []bool
+	volume   *catalog.Volume
+	problems map[string]seqset.Set
+	holders  []holderCheck
+}
+
+// holderCheck divides the copies of a holder that was online. Without a verification all count as good.
+type holderCheck struct {
+	// class is fixed before the verification, so that a holder that returns meanwhile does not count as verified.
+	class holderClass
+	// unread copies are those of a holder that is still online, whose reads did not finish.
+	good, bad, unread seqset.Set
 }
 
 func (l *Leader) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
-	badCopies, wasOnline := make([]seqset.Set, len(volume.Holders)), make([]bool, len(volume.Holders))
-	for index := range volume.Holders {
-		wasOnline[index] = l.getClass(&volume.Holders[index]).includes(classOnline)
+	holders := make([]holderCheck, len(volume.Holders))
+	l.Roster.Read(func(table *roster.Table) {
+		for index := range holders {
+			holders[index].class = newClassifier(table)(&volume.Holders[index])
+		}
+	})
+	var jobs sync.WaitGroup
+	for index := range holders {
+		holder, check := &volume.Holders[index], &holders[index]
+		switch {
+		case !check.class.includes(classOnline):
+		case shouldVerify:
+			jobs.Go(func() { l.verifyHolder(ctx, volume, holder, check) })
+		default:
+			check.good = volume.ListCopies(holder)
+		}
 	}
-	if shouldVerify {
-		badCopies = l.findBadCopies(ctx, volume, wasOnline)
-	}
-	return volumeCheck{volume, l.classifyFiles(volume, badCopies), badCopies, wasOnline}, ctx.Err()
+	jobs.Wait()
+	return volumeCheck{volume, l.classifyFiles(volume, holders), holders}, ctx.Err()
 }
 
 // listFindings describes the first maxCount of generations.
@@ -225,10 +242,10 @@ func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCoun
 		l.Roster.Read(func(table *roster.Table) {
 			for index, holder := range check.volume.Holders {
 				switch {
-				case check.badCopies[index].Contains(file.Generation):
+				case check.holders[index].bad.Contains(file.Generation):
 					finding.BadCopyCount++
 				case !holder.HasFile(file.Generation):
-				case check.wasOnline[index]:
+				case check.holders[index].good.Contains(file.Generation):
 					finding.GoodCopyCount++
 				default:
 					finding.AbsentCopies = append(finding.AbsentCopies, describeCopy(table, &holder))
@@ -240,41 +257,38 @@ func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCoun
 	return findings, err
 }
 
-// findBadCopies returns, by holder index, the online holders' copies that are known to be damaged or are not returned intact.
-func (l *Leader) findBadCopies(ctx context.Context, volume *catalog.Volume, isOnline []bool) []seqset.Set {
-	badCopies := make([]seqset.Set, len(volume.Holders))
-	var jobs sync.WaitGroup
-	for index, holder := range volume.Holders {
-		if isOnline[index] {
-			jobs.Go(func() {
-				copies := volume.ListCopies(&holder)
-				bad := copies.Subtract(l.listIntactCopies(ctx, volume.ID, holder.PeerID, copies))
-				bad = bad.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
-				badCopies[index] = bad.Intersect(volume.Live).Intersect(l.getVolume(volume.ID).Live)
-			})
-		}
+// verifyHolder reads back an online holder's copies. A copy is bad only on evidence of its damage, because a read also
+// fails when a gateway restarts or the peer leaves.
+func (l *Leader) verifyHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, check *holderCheck) {
+	copies := volume.ListCopies(holder)
+	intact, damaged := l.readBackCopies(ctx, volume.ID, holder.PeerID, copies)
+	damaged = damaged.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
+	live := volume.Live.Intersect(l.getVolume(volume.ID).Live)
+	check.bad = damaged.Intersect(live)
+	// A file that was deleted meanwhile has no problem.
+	check.good = intact.Union(copies.Subtract(live)).Subtract(check.bad)
+	if l.getClass(holder).includes(classOnline) {
+		check.unread = copies.Subtract(check.good).Subtract(check.bad)
 	}
-	jobs.Wait()
-	return badCopies
 }
 
-// listIntactCopies reads back a peer's copies. Each batch is its own job, because a job ends after two failed batches.
-func (l *Leader) listIntactCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact seqset.Set) {
+// readBackCopies verifies a peer's copies. Each batch is its own job, because a job ends after two failed batches.
+func (l *Leader) readBackCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact, damaged seqset.Set) {
 	for {
 		if copies = copies.Intersect(l.getVolume(volumeID).Live); copies.IsEmpty() {
-			return intact
+			return intact, damaged
 		}
 		job := &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{peerID}}
 		var err error
 		if _, job.files, err = l.readManifest(volumeID, copies, maxBatchFiles, maxBatchBytes); err == nil {
 			err = l.runCopyJob(ctx, job)
 		}
-		intact, copies = intact.Union(job.copied), copies.Subtract(job.files)
+		intact, damaged, copies = intact.Union(job.copied), damaged.Union(job.damaged), copies.Subtract(job.files)
 		if err != nil {
 			l.Logger.Info("a copy failed verification", "error", err)
 		}
 		if ctx.Err() != nil || err != nil && !job.hasPeerFailed {
-			return intact
+			return intact, damaged
 		}
 	}
 }
@@ -293,20 +307,18 @@ func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64)
 	return damaged
 }
 
-// classifyFiles returns the files that have each problem. badCopies, by holder index, do not count as copies.
-func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) map[string]seqset.Set {
+// classifyFiles returns the files that have each problem. Bad copies do not count as copies.
+func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
 	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
 	copiesByGroup := groupCopies{}
-	var withBadCopy seqset.Set
+	var withGoodCopy, withBadCopy, withUnreadCopy seqset.Set
 	l.Roster.Read(func(table *roster.Table) {
 		for index, holder := range volume.Holders {
-			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(badCopies[index])
-			withBadCopy = withBadCopy.Union(badCopies[index])
-			class := classifyHolder(&holder, peer)
-			if class.includes(classOnline) {
-				reachable.add(copies)
-			}
-			if !class.includes(classCounted) {
+			check := holders[index]
+			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)
+			withGoodCopy, withBadCopy, withUnreadCopy = withGoodCopy.Union(check.good), withBadCopy.Union(check.bad), withUnreadCopy.Union(check.unread)
+			reachable.add(check.good.Union(check.unread))
+			if !check.class.includes(classCounted) {
 				continue
 			}
 			counted.add(copies)
@@ -316,7 +328,7 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) m
 		}
 	})
 	lost, unreachable := counted.listBelow(1), reachable.listBelow(1)
-	return map[string]seqset.Set{
+	problems := map[string]seqset.Set{
 		wire.ProblemLost:        lost,
 		wire.ProblemUnreachable: unreachable.Subtract(lost),
 		wire.ProblemBelowFloor:  reachable.listBelow(int(l.Settings.Floor)).Subtract(unreachable),
@@ -324,4 +336,8 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, badCopies []seqset.Set) m
 		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
 		wire.ProblemBadCopy:     withBadCopy,
 	}
+	if !withUnreadCopy.IsEmpty() {
+		problems[wire.ProblemUnreadCopy], problems[wire.ProblemUnverified] = withUnreadCopy, withUnreadCopy.Subtract(withGoodCopy)
+	}
+	return problems
 }

@@ -43,6 +43,8 @@ type copyJob struct {
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
+	// damaged has the files of a verification that the first source lacks or returned with wrong bytes.
+	damaged seqset.Set
 	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
 	hasPeerFailed bool
 	// isDestinationFull reports that the destination refused a file for lack of space, which ends the job.
@@ -156,11 +158,12 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		return fmt.Errorf("copy files of volume %016x: %w", job.volumeID, err)
 	}
 	job.transferredBytes += response.TransferredBytes
-	copied, err := seqset.Parse(response.Generations)
-	if err != nil {
+	copied, copiedErr := seqset.Parse(response.Generations)
+	damaged, damagedErr := seqset.Parse(response.DamagedGenerations)
+	if err := errors.Join(copiedErr, damagedErr); err != nil {
 		return err
 	}
-	job.copied = job.copied.Union(copied)
+	job.copied, job.damaged = job.copied.Union(copied), job.damaged.Union(damaged).Subtract(copied)
 	if copied.Count() < int64(len(files)) {
 		job.hasPeerFailed, job.isDestinationFull = true, response.IsDestinationFull
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)

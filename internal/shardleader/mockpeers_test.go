@@ -582,5 +582,10 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 		reportCopies(reports)
 	}
 	response.Generations = []byte(seqset.Of(copied...))
+	for _, report := range reports {
+		if request.DestinationPeerId == 0 && report.PeerId == request.SourcePeerIds[0] && !slices.Contains(copied, report.Generation) {
+			response.DamagedGenerations = []byte(seqset.Set(response.DamagedGenerations).Union(seqset.Of(report.Generation)))
+		}
+	}
 	return response, nil
 }

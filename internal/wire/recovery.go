@@ -15,6 +15,10 @@ const (
 	ProblemFewGroups = "few_groups"
 	// ProblemOverLimit means that the counted copies exceed the copy limit.
 	ProblemOverLimit = "over_limit"
-	// ProblemBadCopy means that a copy on an online peer could not be read back and verified.
+	// ProblemBadCopy means that a copy on an online peer is damaged or missing.
 	ProblemBadCopy = "bad_copy"
+	// ProblemUnreadCopy means that the read of a copy on an online peer did not finish, so nothing is known of that copy.
+	ProblemUnreadCopy = "unread_copy"
+	// ProblemUnverified means that a file has such a copy, and no verified one.
+	ProblemUnverified = "unverified"
 )
