@@ -45,10 +45,7 @@ func newChangeCommand(usage, summary string) *cobra.Command {
 			if addresses["OLD"] == addresses["NEW"] {
 				return cliutil.UsageErrorf("OLD and NEW are both %s; a coordinator that restarts with an empty disk at its address needs no command", addresses["OLD"])
 			}
-			directory, err := run.ChangeCoordinators(ctx, addresses["NEW"], addresses["OLD"], waitTimeout)
-			if err == nil {
-				err = run.saveCoordinators(directory.CoordinatorAddresses)
-			}
+			directory, err := run.ChangeCoordinators(ctx, addresses["NEW"], addresses["OLD"], waitTimeout, run.saveCoordinators)
 			if err != nil {
 				return err
 			}
@@ -120,7 +117,7 @@ func removeGateway(ctx context.Context, run *operatorRun) error {
 		return err
 	case !slices.Contains(directory.GatewayAddresses, address):
 		return link.Errorf(link.CodeNotFound, "%s is not a gateway's link address; the gateways are %v", address, directory.GatewayAddresses)
-	case run.IsServerRunning(ctx, address):
+	case run.IsGatewayRunning(ctx, address):
 		return link.Errorf(link.CodeConflict, "gateway %s is running, and would add itself again; stop it first", address)
 	case len(directory.GatewayAddresses) == 1:
 		return link.Errorf(link.CodeConflict, "%s is the last gateway; start another one first", address)
@@ -136,7 +133,7 @@ func printGateways(ctx context.Context, run *operatorRun, directory *wire.Direct
 	var text strings.Builder
 	for _, address := range directory.GatewayAddresses {
 		state := "down"
-		if run.IsServerRunning(ctx, address) {
+		if run.IsGatewayRunning(ctx, address) {
 			state = "running"
 		}
 		rows = append(rows, map[string]string{"address": address, "state": state})

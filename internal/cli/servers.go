@@ -20,6 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gatewayd"
 	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
 )
 
 const debugHeaderTimeout = 10 * time.Second
@@ -132,7 +133,11 @@ func newCoordinatorCommand() *cobra.Command {
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
 			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
-				return coordinator.Run(ctx, config)
+				err := coordinator.Run(ctx, config)
+				if link.GetCode(err) == link.CodeConflict {
+					return cliutil.WithExitCode(cliutil.ExitConflict, err)
+				}
+				return err
 			})
 		},
 	}

@@ -61,7 +61,7 @@ func Bootstrap(
 	}
 	for _, isDryRun := range []bool{true, false} {
 		for _, address := range addresses {
-			request := &wire.BootstrapRequest{Directory: directory, DryRun: isDryRun}
+			request := &wire.BootstrapRequest{Directory: directory, DryRun: isDryRun, DialedAddress: address}
 			if _, err := wire.Bootstrap.Call(ctx, retryingCaller{pool.Get(address)}, request); err != nil {
 				return fmt.Errorf("initialize coordinator %s: %w", address, err)
 			}

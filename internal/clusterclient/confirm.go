@@ -49,7 +49,7 @@ func (c *Client) confirmByServers() bool {
 	ctx, cancel := context.WithTimeout(c.ctx, serverQueryTimeout)
 	defer cancel()
 	own := c.GetDirectory()
-	addresses := slices.Concat(own.GatewayAddresses, own.CoordinatorAddresses)
+	addresses := slices.Concat(own.GatewayAddresses, own.ListCoordinators())
 	answers := make([]*wire.Directory, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {

@@ -33,7 +33,7 @@ type watcher struct {
 // epoch names. The caller holds watchMutex.
 func (c *Client) updateWatchers() {
 	current := c.GetDirectory()
-	addresses := slices.Concat(c.options.CoordinatorAddresses, current.GetCoordinatorAddresses())
+	addresses := slices.Concat(c.options.CoordinatorAddresses, current.ListCoordinators())
 	for _, address := range addresses {
 		if w := c.watchers[address]; w != nil && w.directory.GetEpoch() != current.GetEpoch() {
 			addresses = append(addresses, w.directory.GetCoordinatorAddresses()...)

@@ -45,7 +45,7 @@ func (c *Client) GetLeaderAddress(groupID uint32) string {
 // ListReplicas returns a caller for each of a group's voters, the presumed leader first.
 func (c *Client) ListReplicas(groupID uint32) []link.Caller {
 	g := c.getGroup(groupID)
-	voters, _ := g.listAddresses()
+	voters := g.listVoters()
 	replicas := make([]link.Caller, 0, len(voters)+1)
 	leader := g.leader.Load()
 	if leader != nil {
@@ -67,17 +67,16 @@ func (c *Client) getGroup(groupID uint32) *group {
 	return value.(*group)
 }
 
-// listAddresses returns the group's intended voters and all coordinators. Without a directory, every configured
-// coordinator counts as a voter.
-func (g *group) listAddresses() (voters, coordinators []string) {
+// listVoters returns the group's intended voters. Without a directory, every configured coordinator counts as one.
+func (g *group) listVoters() []string {
 	directory := g.client.GetDirectory()
 	switch {
 	case directory == nil:
-		return g.client.options.CoordinatorAddresses, nil
+		return g.client.options.CoordinatorAddresses
 	case int64(g.id) >= int64(len(directory.Groups)):
-		return nil, nil
+		return nil
 	}
-	return directory.Groups[g.id].Voters, directory.CoordinatorAddresses
+	return directory.Groups[g.id].Voters
 }
 
 // result is the outcome of one call to one member.
@@ -95,7 +94,7 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 	if g.client.ctx.Err() != nil {
 		return link.Response{}, errClosed
 	}
-	if voters, _ := g.listAddresses(); len(voters) == 0 {
+	if voters := g.listVoters(); len(voters) == 0 {
 		return link.Response{}, link.Errorf(link.CodeInvalid, "group %d has no known members", g.id)
 	}
 	attempt := func(m *member) result { return g.callAsWitness(ctx, m, request) }
@@ -125,9 +124,10 @@ func computeRetryDelay(round int) time.Duration {
 // redirects taking priority. Every fourth round adds the other coordinators, one of which leads while the group is
 // being moved. isReachable reports whether a voter responded.
 func (g *group) runRound(ctx context.Context, round int, attempt func(*member) result) (last result, isReachable bool) {
-	voters, coordinators := g.listAddresses()
-	if round%4 != 1 {
-		coordinators = nil
+	voters := g.listVoters()
+	var coordinators []string
+	if round%4 == 1 {
+		coordinators = g.client.GetDirectory().ListCoordinators()
 	}
 	var buffer [8]string
 	tried := buffer[:0]

@@ -29,7 +29,7 @@ func (c *Client) getMember(address string) *member {
 
 // pruneMembers stops monitoring the coordinators that are neither in directory nor a group's presumed leader.
 func (c *Client) pruneMembers(directory *wire.Directory) {
-	retained := slices.Concat(directory.CoordinatorAddresses, c.options.CoordinatorAddresses)
+	retained := slices.Concat(directory.ListCoordinators(), c.options.CoordinatorAddresses)
 	for _, value := range c.groups.Range {
 		if leader := value.(*group).leader.Load(); leader != nil {
 			retained = append(retained, leader.address)

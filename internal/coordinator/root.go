@@ -85,6 +85,10 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 	if err := roster.ConvertSettings(directory.Settings).Validate(); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
+	if dialed := request.DialedAddress; dialed != "" && dialed != address {
+		return nil, link.Errorf(link.CodeInvalid, "the coordinator at %s advertises %s; name it by that address, or correct its --advertise-address "+
+			"while its data directory is empty", dialed, address)
+	}
 	if !slices.Contains(directory.CoordinatorAddresses, address) {
 		return nil, link.Errorf(link.CodeInvalid, "this coordinator advertises %s, which is not among %v", address, directory.CoordinatorAddresses)
 	}

@@ -155,6 +155,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	})
 	defer d.cluster.Close()
 	wire.GetConfirmedDirectory.Handle(mux, d.getConfirmedDirectory)
+	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -212,6 +213,7 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 		group.Go(current.serve)
 	}
 	group.Go(func() error { d.keepRegistered(ctx); return nil })
+	group.Go(func() error { d.removeAliases(ctx); return nil })
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()

@@ -111,17 +111,21 @@ func runFakeCoordinator(ctx context.Context, flags map[string]string) error {
 		data, err := proto.Marshal(request.Directory)
 		return &wire.Empty{}, errors.Join(err, fsutil.WriteFileAtomic(path, data, 0o600))
 	})
-	wire.WatchDirectory.Handle(mux, func(ctx context.Context, request *wire.WatchDirectoryRequest) (*wire.Directory, error) {
+	readDirectory := func() (*wire.Directory, error) {
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return nil, link.Errorf(link.CodeUnavailable, "not bootstrapped")
 		}
+		directory := &wire.Directory{}
+		return directory, proto.Unmarshal(data, directory)
+	}
+	wire.WatchDirectory.Handle(mux, func(_ context.Context, request *wire.WatchDirectoryRequest) (*wire.Directory, error) {
 		if request.Version > 0 {
 			time.Sleep(pollInterval)
 		}
-		directory := &wire.Directory{}
-		return directory, proto.Unmarshal(data, directory)
+		return readDirectory()
 	})
+	wire.UpdateDirectory.Handle(mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) { return readDirectory() })
 	return link.Serve(ctx, listener, identity.NewAuthority(clusterFile.Key).NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
 		return link.Options{Handler: mux}, nil
 	})

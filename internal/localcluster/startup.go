@@ -61,8 +61,9 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 		return err
 	}
 	addresses := c.layout.listCoordinatorAddresses()
-	if !c.clusterFile.Initialized {
-		credential := &wire.Credential{AccessKey: c.layout.AccessKey, Name: "local"}
+	isReopened := c.clusterFile.Initialized
+	if !isReopened {
+		credential := &wire.Credential{AccessKey: c.layout.AccessKey, Name: credentialName}
 		err := c.waitUntil(ctx, "the coordinators are bootstrapped", func(ctx context.Context) error {
 			return clusterclient.Bootstrap(ctx, c.pool, addresses, c.layout.Settings, credential)
 		})
@@ -75,6 +76,9 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 		}
 	}
 	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: addresses, Logger: c.options.Logger})
+	if isReopened {
+		return c.adaptToRevocations(ctx)
+	}
 	return nil
 }
 

@@ -75,15 +75,20 @@ func (s *Session) GetCoordinatorStatuses(ctx context.Context, directory *wire.Di
 	return statuses
 }
 
-// IsServerRunning reports whether one of the cluster's servers answers at an address.
-func (s *Session) IsServerRunning(ctx context.Context, address string) bool {
-	_, err := wire.Probe.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &wire.Empty{})
-	return liveness.IsResponse(err)
+// IsGatewayRunning reports whether a gateway answers at an address and, unless its release does not tell, advertises it.
+func (s *Session) IsGatewayRunning(ctx context.Context, address string) bool {
+	identity, err := wire.GetGatewayIdentity.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &wire.Empty{})
+	if err != nil {
+		return liveness.IsResponse(err)
+	}
+	return identity.AdvertisedAddress == address
 }
 
 // ChangeCoordinators adds a coordinator, removes one, or both; an empty address stands for none. It returns once the
-// replicas have moved. Repeating an interrupted change resumes it.
-func (s *Session) ChangeCoordinators(ctx context.Context, added, removed string, waitTimeout time.Duration) (*wire.Directory, error) {
+// replicas have moved. Repeating an interrupted change resumes it. saveAddresses must write the cluster file.
+func (s *Session) ChangeCoordinators(
+	ctx context.Context, added, removed string, waitTimeout time.Duration, saveAddresses func([]string) error,
+) (*wire.Directory, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return nil, err
@@ -104,6 +109,15 @@ func (s *Session) ChangeCoordinators(ctx context.Context, added, removed string,
 	if err := waitForPlacement(); err != nil {
 		return nil, err
 	}
+	// A released coordinator answers no more, and the directory forgets it. So the next run after an interruption needs
+	// a cluster file that names both the remaining coordinators and the removed one.
+	addresses := directory.ListCoordinators()
+	if removed != "" && !slices.Contains(addresses, removed) {
+		addresses = append(addresses, removed)
+	}
+	if err := saveAddresses(addresses); err != nil {
+		return nil, err
+	}
 	for _, address := range directory.Groups[wire.RootGroup].Learners {
 		if !slices.Contains(directory.CoordinatorAddresses, address) {
 			if directory, err = s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{ReleaseCoordinator: address}); err != nil {
@@ -111,12 +125,16 @@ func (s *Session) ChangeCoordinators(ctx context.Context, added, removed string,
 			}
 		}
 	}
-	return directory, waitForPlacement()
+	if err := waitForPlacement(); err != nil {
+		return nil, err
+	}
+	return directory, saveAddresses(directory.CoordinatorAddresses)
 }
 
 // checkChange refuses a change that could not finish, or that would leave a group without a running majority.
 func (s *Session) checkChange(ctx context.Context, current *wire.Directory, added, removed string) error {
-	if known := current.Groups[wire.RootGroup].ListAddresses(); removed != "" && !slices.Contains(known, removed) {
+	isResumed := slices.Contains(s.ClusterFile.CoordinatorAddresses, removed) && (added == "" || slices.Contains(current.CoordinatorAddresses, added))
+	if known := current.ListCoordinators(); removed != "" && !slices.Contains(known, removed) && !isResumed {
 		return link.Errorf(link.CodeNotFound, "%s is not a coordinator; the coordinators are %v", removed, known)
 	}
 	next := proto.CloneOf(current)
@@ -132,7 +150,7 @@ func (s *Session) checkChange(ctx context.Context, current *wire.Directory, adde
 			return fmt.Errorf("%w; start it first", err)
 		}
 		// The dry run fails if the coordinator advertises another address, or has the data of another epoch.
-		if _, err := wire.Bootstrap.Call(ctx, s.getServer(added), &wire.BootstrapRequest{Directory: next, DryRun: true}); err != nil {
+		if _, err := wire.Bootstrap.Call(ctx, s.getServer(added), &wire.BootstrapRequest{Directory: next, DryRun: true, DialedAddress: added}); err != nil {
 			return err
 		}
 	}

@@ -42,6 +42,20 @@ func (d *Directory) AssignGroups() error {
 // ListAddresses returns the voters, then the learners.
 func (m *GroupMembers) ListAddresses() []string { return slices.Concat(m.GetVoters(), m.GetLearners()) }
 
+// ListCoordinators returns CoordinatorAddresses and the removed coordinators that are not released yet. Those may
+// still lead any group, so this is the list in which to look for a leader. d may be nil.
+func (d *Directory) ListCoordinators() []string {
+	addresses := slices.Clip(d.GetCoordinatorAddresses())
+	if groups := d.GetGroups(); len(groups) > 0 {
+		for _, address := range groups[RootGroup].GetLearners() {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
+}
+
 // assignment is the working state of AssignGroups.
 type assignment struct {
 	addresses        []string

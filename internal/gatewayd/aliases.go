@@ -1,0 +1,62 @@
+package gatewayd
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/liveness"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// aliasCheckInterval is the time between two checks of a registered address that has not answered, and each one's timeout.
+const aliasCheckInterval = 2 * time.Second
+
+func (d *daemon) getIdentity(context.Context, *wire.Empty) (*wire.GatewayIdentity, error) {
+	return &wire.GatewayIdentity{AdvertisedAddress: d.config.AdvertiseAddress}, nil
+}
+
+// removeAliases removes every other registered address that leads to this gateway, as its former one may after a change
+// of the advertised address. A peer would link to both, and each link would replace the other. It runs until ctx ends.
+func (d *daemon) removeAliases(ctx context.Context) {
+	// foreignAddresses has the addresses at which another gateway has answered.
+	var foreignAddresses sync.Map
+	for ; ctx.Err() == nil; syncutil.Sleep(ctx, aliasCheckInterval) {
+		addresses := d.cluster.GetDirectory().GetGatewayAddresses()
+		// The alias may be the only address under which deletes wait for this gateway.
+		if !slices.Contains(addresses, d.config.AdvertiseAddress) {
+			continue
+		}
+		var checks sync.WaitGroup
+		for _, address := range addresses {
+			if _, isForeign := foreignAddresses.Load(address); isForeign || address == d.config.AdvertiseAddress {
+				continue
+			}
+			checks.Go(func() {
+				if d.removeIfAlias(ctx, address) {
+					foreignAddresses.Store(address, true)
+				}
+			})
+		}
+		checks.Wait()
+	}
+}
+
+// removeIfAlias reports whether another gateway answered at address.
+func (d *daemon) removeIfAlias(ctx context.Context, address string) (isForeign bool) {
+	ctx, cancel := context.WithTimeout(ctx, aliasCheckInterval)
+	defer cancel()
+	identity, err := wire.GetGatewayIdentity.Call(ctx, d.pool.Get(address), &wire.Empty{})
+	if identity.GetAdvertisedAddress() != d.config.AdvertiseAddress {
+		return err == nil || liveness.IsResponse(err) && link.GetCode(err) == link.CodeInvalid
+	}
+	_, err = clusterclient.UpdateDirectory(ctx, d.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{RemoveGateway: address})
+	if err == nil {
+		d.config.Logger.Info("removed a registered address that leads to this gateway", "address", address)
+	}
+	return false
+}
