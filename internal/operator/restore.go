@@ -114,7 +114,7 @@ func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup
 		if err := wire.CheckProgramVersion(ctx, s.getServer(address), address, directory.CatalogVersion); err != nil {
 			return fmt.Errorf("%w, or use the restore command of its release; nothing was changed", err)
 		}
-		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {
+		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true, DialedAddress: address}); err != nil {
 			return fmt.Errorf("%w; restore needs coordinators with empty data directories, and changed nothing", err)
 		}
 	}
