@@ -9,4 +9,5 @@
 
 **Cost.** An archive with three volunteers who never return answers 503 for absent hashes, and `fsck` exits with 8, until the operator passes the flag.
 
-**Limit.** No server knows of a peer that is missing from the restored roster and stays offline, so a file that only such peers have answers 404 until one returns.
+**Limit.** No server knows of a peer that is missing from the restored roster and stays offline, so a file that only such peers have answers 404 until one returns and `recover` runs again.
+`TestForgottenFileOfUnknownHoldersIsNotAbsent` shows that as an expected failure.

@@ -10,7 +10,8 @@
 that one view lacks has then caused nothing in another. The release fails after an election or after 3 s, and `backup` starts again, up to four times.
 A second pass over the names was rejected: it doubles the work, and a second move defeats it.
 
-**Tests.** `TestViewsOfBackupHaveOneNameOfMovedObject` and `TestBackupsDuringMovesHaveOneNameOfEachObject` in `internal/e2e/recovery`.
+**Tests.** `TestViewsOfBackupHaveOneNameOfMovedObject` in `internal/e2e/recovery` and `exportviews_test.go` in `internal/operator` fail without the fix.
+`TestBackupsDuringMovesHaveOneNameOfEachObject` runs both sides together, but on loopback it passed before the fix too.
 
 **Cost.** Uploads and uncached reads by name pause for about two round trips between the command and the farthest leader, and for at most 3 s in each attempt.
 Coordinators of earlier releases do not pause, and `backup` warns of that.

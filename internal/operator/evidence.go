@@ -128,7 +128,7 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
 		// The catalog compares the marks of an inherited generation with its own record.
-		case e.countTombstones(c) >= wire.MinWitnesses && !(isUnknown && e.mayBeAcknowledgedAfterDelete(c.generation)):
+		case e.countTombstones(c) >= wire.MinWitnesses && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
 			// One peer must not attach a deleted file to the generation of another.
 			tombstone := claim{generation: c.generation, fileID: c.fileID}
 			if c != tombstone {

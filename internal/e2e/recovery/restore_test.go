@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -70,6 +72,33 @@ func TestForgottenFileOfExpiredHoldersIsNotAbsent(t *testing.T) {
 	c.requireUnavailable(file)
 	c.runRecover(cliutil.ExitSuccess, "--ignore-expired-peers")
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+}
+
+func TestForgottenFileOfUnknownHoldersIsNotAbsent(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	gateways := c.ListNodes(localcluster.RoleGateway)
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.ApplyToNodes(c.WipeNode, gateways...)
+	c.wipeCoordinators()
+	var credential struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", "1")
+	c.ApplyToNodes(c.StartNode, gateways...)
+	var response clustertest.Response
+	c.WaitUntil(func() (err error) {
+		if report := c.runRecoverWithAnyExitCode(); report.PeersListed != 3 {
+			return fmt.Errorf("recover reported %+v; expected three peers", report)
+		}
+		response, err = c.SendRequest(0, http.MethodGet, getFilePath(file), nil, "Authorization", "Bearer "+credential.Token)
+		return err
+	})
+	var symptom error
+	if response.StatusCode == http.StatusNotFound {
+		symptom = errors.New("the file has status 404")
+	} else if response.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("the file has status %d; expected 503", response.StatusCode)
+	}
+	testutil.ExpectIntermittentFailure(t, "a forgotten file answers 404 while all its holders are offline and missing from the restored roster", symptom)
 }
 
 func TestRestoreKeepsRaisedSettings(t *testing.T) {
