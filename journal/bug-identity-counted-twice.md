@@ -7,7 +7,7 @@ acknowledged in two churn groups and reads failed. A disk that enrolled again un
 directory. The gateway derived a network only for an empty label, while the policy trimmed it.
 
 **Fix.** A gateway has every gateway that lists another boot decide between the two (`ClaimIdentity`), at admission and whenever such a listing appears later. A refused
-peer stays with its home gateways. A directory with copies refuses another ID. The gateway trims the label.
+peer stays with its home gateways. A directory with copies refuses another ID, and an invitation without a name if its identity file is lost. The gateway trims the label.
 
 Keeping the old ID under any valid invitation was rejected: whoever has a leaked personal invitation could then undo its expulsion.
 

@@ -29,6 +29,8 @@ const (
 	claimHedgeDelay = 100 * time.Millisecond
 	// A slow fetch from the holders that a search found repeats the search every searchRefreshInterval.
 	searchRefreshInterval = 5 * time.Second
+	// searchTimeout ends the wait for claims. Their checks end when a fetch gives up, or after claimCheckTimeout.
+	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
 	maxClaims = 128
 )
@@ -57,7 +59,7 @@ func newLocator(g *Gateway) *locator {
 
 // locateFile returns a location whose size a chunk has authenticated, or nil.
 func (l *locator) locateFile(shard *shard, key lookupKey) *location {
-	ctx, cancel := context.WithTimeout(l.gateway.ctx, searchTimeout)
+	ctx, cancel := context.WithTimeout(l.gateway.ctx, claimCheckTimeout)
 	defer cancel()
 	cacheVersion := shard.cacheVersion.Load()
 	pending := &search{id: key.id, claims: make(chan claim, maxClaims)}
@@ -72,6 +74,8 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 	// Checks run beside each other, so that no slow claimant holds up another's claim.
 	arrivals, results, hedges := pending.claims, make(chan *location, maxClaims), time.NewTicker(claimHedgeDelay)
 	defer hedges.Stop()
+	arrivalTimer := time.NewTimer(searchTimeout)
+	defer arrivalTimer.Stop()
 	checkedCount, runningCount, isHedgeDue := 0, 0, false
 	for ctx.Err() == nil && (verified == nil || arrivals != nil && (key.mode != lookupFast || len(arrivals) > 0)) {
 		// Take every claim that has arrived before checking any, so that one fetch can hedge across them.
@@ -97,6 +101,8 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 			}
 		case result := <-results:
 			verified, runningCount = cmp.Or(verified, result), runningCount-1
+		case <-arrivalTimer.C:
+			arrivals = nil
 		case <-hedges.C:
 			isHedgeDue = true
 		case <-ctx.Done():

@@ -1,6 +1,9 @@
 package gateway
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestFailedReadFindsHolderThatCatalogLacks(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
@@ -8,5 +11,16 @@ func TestFailedReadFindsHolderThatCatalogLacks(t *testing.T) {
 		c.setHolders(file, []uint64{1}, nil)
 		c.peers[0].isStopped.Store(true)
 		expectRead(t, g, file, nil)
+	})
+}
+
+func TestSearchWaitsForSlowSoleHolder(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 64<<10, 1)
+		c.peers[0].uplink.Store(10_000)
+		c.leader.isStopped.Store(true)
+		c.follower.isStopped.Store(true)
+		expectRead(t, g, file, nil)
+		time.Sleep(time.Minute) // The mock link finishes the duplicate requests.
 	})
 }

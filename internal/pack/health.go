@@ -148,7 +148,7 @@ func (s *Store) runProbes(ctx context.Context) {
 		}
 		if isSuspect := s.hasRecentError.Swap(false) || s.isFailing.Load(); isSuspect || probeTime.After(syncTime) {
 			syncTime = probeTime.Add(syncProbeInterval)
-			if isSuspect || !s.isIdle() {
+			if isSuspect || s.isReadOnly.Load() || !s.isIdle() {
 				err = s.checkDisk()
 			}
 			if err == nil {
@@ -189,13 +189,13 @@ func (s *Store) openProbeFile() error {
 	return err
 }
 
-// checkDisk returns an error if the disk is failing. A read-only disk is not, as long as its reads succeed.
+// checkDisk returns an error if the disk is failing. A read-only disk is not, unless reads of several packs in a row have failed.
 func (s *Store) checkDisk() error {
 	err := s.probeDisk()
 	if wasReadOnly := s.isReadOnly.Swap(IsReadOnly(err)); IsReadOnly(err) && !wasReadOnly {
 		s.logger.Error("disk is read-only, so the peer takes and removes no copies", "directory", s.directory, "error", err)
 	}
-	if IsReadOnly(err) && !slices.ContainsFunc(s.listRegisteredPacks(), (*pack).hasReadErrors) {
+	if IsReadOnly(err) && s.failedPackCount.Load() < maxFailedPacks {
 		return nil
 	}
 	return err

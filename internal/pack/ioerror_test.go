@@ -154,7 +154,7 @@ func TestPackWithUnreadableIndexServesItsCopies(t *testing.T) {
 	f.expectInventory(1, 2)
 }
 
-func TestReadOnlyDiskServesUntilAReadFails(t *testing.T) {
+func TestReadOnlyDiskServesItsReadableCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, file := newRunningFixture(t), makeFile(1, 1, 9000)
 		f.storeFiles(file)
@@ -169,7 +169,29 @@ func TestReadOnlyDiskServesUntilAReadFails(t *testing.T) {
 
 		f.setBadSector(f.getDataOffset(file) + 1000)
 		f.expectTrue(f.verifyFile(file) != nil, "a read of a bad sector succeeded")
-		f.expectTrue(!f.probeServing(), "a read-only disk with read errors is serving")
+		time.Sleep(3 * maintenanceInterval)
+		f.expectTrue(f.probeServing(), "one bad sector stops a read-only disk's serving")
+		f.expectInventory()
+
+		time.Sleep(2 * idleTimeout)
+		f.disk.setIntercept(nil)
+		time.Sleep(syncProbeInterval)
+		f.expectTrue(f.probeServing() && f.GetHealth().Accepting, "health is %v; expected a writable disk to accept", f.GetHealth())
+	})
+}
+
+func TestUnreadableReadOnlyDiskIsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, file := newRunningFixture(t), makeFile(1, 1, 100)
+		for f.volumeID = 1; f.volumeID <= maxFailedPacks; f.volumeID++ {
+			f.storeFiles(file)
+		}
+		f.failOperations(syscall.EROFS, "write", "sync")
+		for f.volumeID = 1; f.volumeID <= maxFailedPacks; f.volumeID++ {
+			f.setBadSector(f.getDataOffset(file))
+			f.expectCode(f.verifyFile(file), link.CodeUnavailable)
+		}
+		f.expectTrue(!f.probeServing(), "a disk that neither reads nor writes is serving")
 	})
 }
 

@@ -106,6 +106,8 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 		return true
 	case failure != nil:
 		err = p.reload()
+	case p.store.isReadOnly.Load():
+		return true
 	default:
 		p.punchHoles()
 		if isWaiting {

@@ -16,6 +16,9 @@ import (
 // unreadable after the longest delay is left to the scrubber.
 const maxBackoffSteps = 7
 
+// maxFailedPacks is the number of unreadable packs in a row at which a read-only disk counts as failing.
+const maxFailedPacks = 4
+
 // backoff delays the repetition of failed work.
 type backoff struct {
 	failureCount int
@@ -56,6 +59,9 @@ func (p *pack) noteReadError(entry record, failedRange span, cause error) error 
 		}
 		p.readErrors[entry.fileID] = &readError{failedRange: failedRange}
 		p.store.scheduleMaintenance(p)
+		if p.store.lastFailedPack.Swap(p) != p {
+			p.store.failedPackCount.Add(1)
+		}
 	}
 	return cause
 }
@@ -104,7 +110,7 @@ func (p *pack) retryRead(ctx context.Context, fileID crypt.FileID, failed *readE
 	if !isFileSystemError(err) {
 		return true
 	}
-	if s := p.store; !s.isFailing.Load() && s.checkDirectory() == nil && s.probeDisk() == nil {
+	if s := p.store; !s.isFailing.Load() && s.checkDirectory() == nil && s.checkDisk() == nil {
 		p.markDamaged(entry, err)
 	}
 	return false

@@ -78,6 +78,9 @@ type Store struct {
 	usedBytes, writeCount atomic.Int64
 	// unwrittenBytes is the part of the unfinished files' extents that occupies no disk space yet.
 	unwrittenBytes atomic.Int64
+	// failedPackCount counts the packs with a new read error since the last successful read. lastFailedPack is the latest.
+	failedPackCount atomic.Int64
+	lastFailedPack  atomic.Pointer[pack]
 	// uncheckedBytes is what may be appended before the free space is checked again.
 	uncheckedBytes                                      atomic.Int64
 	inventoryVersion                                    atomic.Uint64

@@ -100,8 +100,14 @@ func TestDriveThatIsMountedAfterStartIsUsed(t *testing.T) {
 		stop()
 		c.waitForLinks()
 
-		startPeer(t, directory, invitation)
+		stop = startPeer(t, directory, invitation)
 		c.waitForLinks(c.addresses...)
+		if name == "" { // The mount point keeps another peer ID from an earlier start without the drive.
+			stop()
+			c.waitForLinks()
+			startPeer(t, directory, invitation)
+			c.waitForLinks(c.addresses...)
+		}
 		testutil.RequireNoError(t, os.Rename(directory, directory+".covered"))
 		testutil.RequireNoError(t, os.Symlink(drive, directory))
 		testutil.WaitUntil(t, "the drive's copy is readable", func() bool { return g.getHealth().GetServing() && g.readCopy() == nil })
@@ -117,6 +123,9 @@ func TestDirectoryWithCopiesKeepsItsPeerID(t *testing.T) {
 	c.revokedInvitationID.Store(invitationID)
 	shared, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
 	expectRunError(t, directory, shared, `an invitation with the name "alice"`)
+
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, IdentityFileName)))
+	expectRunError(t, directory, shared, "has copies but no "+IdentityFileName)
 
 	replacement, _ := c.invite()
 	startPeer(t, directory, replacement)

@@ -56,10 +56,9 @@ func (d *daemon) getReserveBytes(settings *Settings) int64 {
 	return cmp.Or(settings.FreeSpaceReserveBytes, d.defaultReserveBytes)
 }
 
-// watchDirectory stops the daemon when its path leads to other files with the same identity, as after a drive was
-// mounted again as another device. If the directory had no identity at the start, as when its drive was not mounted yet,
-// any identity of the same cluster counts.
-func (d *daemon) watchDirectory(ctx context.Context, wasEnrolled bool) {
+// watchDirectory stops the daemon when its path leads to other files with an identity of the same cluster, as after a
+// drive was mounted late, or again as another device.
+func (d *daemon) watchDirectory(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -70,7 +69,7 @@ func (d *daemon) watchDirectory(ctx context.Context, wasEnrolled bool) {
 		if err != nil {
 			continue
 		}
-		if own := d.enrollment.Load(); own == nil || stored.CAPublicKey.Equal(own.CAPublicKey) && (!wasEnrolled || stored.principal.PeerID == own.principal.PeerID) {
+		if own := d.enrollment.Load(); own == nil || stored.CAPublicKey.Equal(own.CAPublicKey) {
 			d.stop(errDirectoryReturned)
 		}
 	}

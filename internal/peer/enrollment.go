@@ -171,11 +171,16 @@ func (d *daemon) checkSameIdentity(next *enrollment) error {
 		return errDirectoryReturned
 	}
 	stored := d.enrollment.Load()
-	if stored == nil || stored.principal.PeerID == next.principal.PeerID {
+	// Without the identity file, only a personal invitation can give the previous ID.
+	if stored == nil && next.PeerName != "" || stored != nil && stored.principal.PeerID == next.principal.PeerID {
 		return nil
 	}
 	if d.store.ListVolumeIDs(); isEmpty(d.store.ListUsage()) { // The first call loads every index.
 		return nil
+	}
+	if stored == nil {
+		return fmt.Errorf("data directory %s has copies but no %s; restore that file, ask the archive for an invitation with the peer's name, or use an empty directory",
+			d.directory, IdentityFileName)
 	}
 	expected := "without a name"
 	if stored.PeerName != "" {

@@ -228,8 +228,7 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	workers.Go(func() { d.maintainControl(serveCtx) })
 	workers.Go(func() { d.measureUplink(serveCtx) })
 	workers.Go(func() { d.saveMeasurements(serveCtx) })
-	wasEnrolled := d.enrollment.Load() != nil
-	workers.Go(func() { d.watchDirectory(serveCtx, wasEnrolled) })
+	workers.Go(func() { d.watchDirectory(serveCtx) })
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
