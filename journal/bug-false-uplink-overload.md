@@ -9,3 +9,8 @@ the gateway's own queue was starved after 10 ms.
 The admission's signal alone left 70 refusals in a run, after the whole process had stood still for 2 s.
 
 **Test.** `TestGatewayShortOfCPUBlamesNoUplink`. **Cost.** When CPU and uplinks are both saturated, only the CPU's queue refuses reads.
+
+## Small reads on slow uplinks
+
+The promise checker had 38 small reads refused on uplinks of 5 Mbit/s, some after 0.5 s. A range of one chunk wastes nothing by waiting, so it now waits 5 s
+(`TestSingleChunkOutwaitsAShortOverload`).

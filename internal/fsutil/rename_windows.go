@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// renameTimeout outlasts the handles of virus scanners and indexers.
-	renameTimeout       = 2 * time.Second
-	maxRenameRetryDelay = 4 * time.Millisecond
+	// retryTimeout outlasts the handles of virus scanners and indexers.
+	retryTimeout  = 2 * time.Second
+	maxRetryDelay = 4 * time.Millisecond
 )
 
 // Rename replaces newPath, and returns once the change is on disk. It retries while another handle has either file open.
@@ -22,13 +22,27 @@ func Rename(oldPath, newPath string) error {
 	if err := errors.Join(oldErr, newErr); err != nil {
 		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
 	}
-	for start := time.Now(); ; time.Sleep(rand.N(maxRenameRetryDelay)) {
-		err := windows.MoveFileEx(wideOldPath, wideNewPath, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
-		if err == nil {
-			return nil
-		}
-		if !IsInUse(err) || time.Since(start) > renameTimeout {
-			return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
+	if err := retryWhileInUse(func() error {
+		return windows.MoveFileEx(wideOldPath, wideNewPath, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+	}); err != nil {
+		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
+}
+
+// Open is os.Open, but retries while a Rename has the file open.
+func Open(path string) (file *os.File, err error) {
+	err = retryWhileInUse(func() error {
+		file, err = os.Open(path)
+		return err
+	})
+	return file, err
+}
+
+func retryWhileInUse(operation func() error) error {
+	for start := time.Now(); ; time.Sleep(rand.N(maxRetryDelay)) {
+		if err := operation(); !IsInUse(err) || time.Since(start) > retryTimeout {
+			return err
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
 func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, request *wire.AppendFilesRequest, payload []byte) {
 	peer := targets[0].peer
 	var response *wire.AppendFilesResponse
-	callErr := peer.CallWrite(ctx, int64(len(payload)), partTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+	callErr := peer.CallWrite(ctx, int64(len(payload)), appendTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		response, _, err = wire.AppendFiles.CallWithPayload(ctx, caller, request, payload)
 		if err == nil && len(response.Statuses) != len(targets) {
 			err = fmt.Errorf("the response has %d statuses for %d files", len(response.Statuses), len(targets))

@@ -26,8 +26,10 @@ const (
 	partBytes  = partChunks * crypt.ChunkSize
 	// partWindow is the number of parts of one file that are in flight to or from one peer.
 	partWindow = 3
-	// partTimeout bounds one append to a peer that still answers probes.
-	partTimeout = 30 * time.Second
+	// partTimeout bounds the transfer of one part to or from a peer that still answers probes. The appends in a peer's
+	// window share its downlink, so they end together, within appendTimeout.
+	partTimeout   = 30 * time.Second
+	appendTimeout = partTimeout * health.WriteWindowParts
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -150,7 +152,7 @@ func (w *copyWriter) sendPart(ctx context.Context, index int64, part sealedPart)
 		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID,
 		Offset: index * wire.PartSize, PayloadCrc32C: part.crc32c, Staged: w.isStaged,
 	}
-	timeout := partTimeout
+	timeout := appendTimeout
 	if w.isBackground {
 		timeout = backgroundPartTimeout
 	}

@@ -59,3 +59,12 @@ func TestBackloggedPeerReceivesAPartOfEveryBegunFileInTime(t *testing.T) {
 		files.Wait()
 	})
 }
+
+func TestUploadReachesPeersWithSlowDownlinks(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		for _, peer := range c.peers {
+			peer.downlink.Store(100_000)
+		}
+		expectStore(t, g, c.generateFile(1, 4*partBytes), true)
+	})
+}

@@ -27,6 +27,9 @@ const (
 	bulkQueueTimeout         = 5 * time.Second
 	continuationQueueTimeout = 15 * time.Second
 
+	// A range of one chunk wastes nothing by waiting, so it is not refused before singleChunkTimeout.
+	singleChunkTimeout = 5 * time.Second
+
 	// A transfer that has not run for maxCheckInterval was delayed by this gateway.
 	maxCheckInterval = 3 * maxPlanInterval
 
@@ -144,7 +147,7 @@ func (t *transfer) checkStarvation(now time.Time) error {
 	if !t.wasStarved && slices.ContainsFunc(t.holders, func(h holder) bool { return h.IsBusy }) {
 		delta, t.wasStarved = 1, true
 	}
-	if !t.gate.addPressure(now, delta) {
+	if !t.gate.addPressure(now, delta) || len(t.chunks) == 1 && now.Sub(t.startedAt) < singleChunkTimeout {
 		return nil
 	}
 	t.Metrics.Refusals.Inc()

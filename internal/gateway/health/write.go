@@ -12,7 +12,9 @@ import (
 const (
 	// writeWindowBytes is what a gateway has in flight to one peer. Further writes wait in arrival order, so that a
 	// saturated downlink finishes some files instead of advancing all.
-	writeWindowBytes = 4 * wire.PartSize
+	writeWindowBytes = WriteWindowParts * wire.PartSize
+	// WriteWindowParts is that window in parts.
+	WriteWindowParts = 4
 	// A peer is backlogged while the writes that wait for its window need more than maxBacklogSeconds.
 	maxBacklogSeconds = 1
 	// downlinkFactor is the assumed ratio of a downlink to its uplink.
