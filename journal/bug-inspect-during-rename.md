@@ -1,11 +1,7 @@
-# On Windows, `peer inspect` could fail during a compaction
+# On Windows, peer inspect failed during a compaction
 
-**Found by** a model that repeated the pack tests under Wine, where 12 of 60 runs failed with a sharing violation.
+**Found by** the peer's tests under Wine on two cores, in 2 of 2 runs.
 
-**Cause.** Windows refuses to open a file while it is being replaced.
+**Cause.** Windows refuses to open a pack while a compaction renames it.
 
-**Fix.** The open is repeated for up to 2 s.
-
-**Test.** `TestReadsAndInspectDuringAppendsRemovalsAndCompaction`, under Wine.
-
-**Cost.** None.
+**Fix.** `fsutil.Open` retries for 2 s, as `fsutil.Rename` does. **Test.** `TestOpenOutlastsAnExclusiveHandle`, in `make test-windows`. **Cost.** None.
