@@ -1610,6 +1610,8 @@ type NameResult struct {
 	// Those of the attempt that took effect.
 	ModifiedMs      int64  `protobuf:"varint,9,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	SourceReference []byte `protobuf:"bytes,10,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
+	// With is_repeated, the object that the earlier attempt wrote. A copy's source may have changed since.
+	Object *ObjectRecord `protobuf:"bytes,11,opt,name=object,proto3" json:"object,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1712,6 +1714,13 @@ func (x *NameResult) GetModifiedMs() int64 {
 func (x *NameResult) GetSourceReference() []byte {
 	if x != nil {
 		return x.SourceReference
+	}
+	return nil
+}
+
+func (x *NameResult) GetObject() *ObjectRecord {
+	if x != nil {
+		return x.Object
 	}
 	return nil
 }
@@ -2424,7 +2433,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xbc\x05\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf1\x05\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2441,7 +2450,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vmodified_ms\x18\t \x01(\x03R\n" +
 	"modifiedMs\x12)\n" +
 	"\x10source_reference\x18\n" +
-	" \x01(\fR\x0fsourceReference\x12$\n" +
+	" \x01(\fR\x0fsourceReference\x123\n" +
+	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xd7\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
@@ -2576,17 +2586,18 @@ var file_wire_names_proto_depIdxs = []int32{
 	3,  // 23: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
 	4,  // 24: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
 	10, // 25: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	11, // 26: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	26, // 27: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	14, // 28: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	26, // 29: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	26, // 30: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	29, // 31: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 26: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 27: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	26, // 28: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	14, // 29: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	26, // 30: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	26, // 31: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	29, // 32: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
