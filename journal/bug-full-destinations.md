@@ -11,6 +11,9 @@ copies, and later caused the eviction of a real copy.
 peer for that volume, long enough for the others to get their turns. An online holder loses an empty slot if it refused the file, if the file has
 `target` copies without it, or if it does not accept and a repair needs the slot. With `EvictCopies.keeps_owed` the initial copy stays owed, and goes to any peer.
 
+The random simulation with a progress check (`TestRandomFaultsEndWithEveryReadableFileAtFloor`) then failed 1 of 2,000 seeds: a damaged copy on a holder that took no writes
+kept the last slot of a file below `floor`. Such a copy is now evicted like a distrusted peer's (`TestDamagedCopyOnFullHolderGivesItsSlotToRepair`).
+
 Freeing every empty slot at once was rejected: its tombstone would remove a copy whose pack was only away for a while.
 
 **Tests.** `TestRepairAndReleasePassOverRefusingDestinations`, `TestCopiesOwedToFullHoldersGoToOtherPeers`, `TestUnusedSlotsAreFreedBeforeTheirHoldersDepart`,

@@ -145,13 +145,21 @@ func (m *maintenance) startTrim(ctx context.Context, state *volumeState, excess 
 	})
 }
 
-// startDistrustedEviction frees a slot of each file that is below floor and at the limit, if a distrusted peer has one.
+// startDistrustedEviction frees a slot of each file that is below floor and at the limit, if a distrusted peer has one,
+// or a peer whose copy is damaged and cannot be rewritten.
 func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volumeState) {
 	var files seqset.Set
 	for _, holder := range state.volume.Holders {
-		if peer := m.peers[holder.PeerID]; peer.IsOnline() && peer.Distrusted {
-			files = files.Union(holder.SelectReserved(state.work.belowFloor).Subtract(m.listFilesWithFreeSlot(state.volume)))
+		switch peer := m.peers[holder.PeerID]; {
+		case !peer.IsOnline():
+		case peer.Distrusted:
+			files = files.Union(holder.SelectReserved(state.work.belowFloor))
+		case !holder.Corrupt.IsEmpty() && (!peer.Accepting || state.isFailedDestination(peer.ID)):
+			files = files.Union(holder.SelectReserved(state.work.belowFloor).Intersect(holder.Corrupt))
 		}
+	}
+	if !files.IsEmpty() {
+		files = files.Subtract(m.listFilesWithFreeSlot(state.volume))
 	}
 	if !files.IsEmpty() && !state.work.transfer.isRunning() {
 		job := &trimJob{Leader: m.Leader, volumeID: state.volume.ID, files: files, slotCount: m.Settings.GetCopyLimit() - 1, isForRepair: true}

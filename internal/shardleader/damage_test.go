@@ -92,3 +92,18 @@ func TestLostFileTakesNoSlotAndIsReadRarely(t *testing.T) {
 		})
 	})
 }
+
+func TestDamagedCopyOnFullHolderGivesItsSlotToRepair(t *testing.T) {
+	for name, isAccepting := range map[string]bool{"accepting": true, "not accepting": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{8, 8, 3, 0}, func(s *simulation) {
+				files := s.uploadFiles(2, smallFileSize)
+				holder := s.listDiskCopies(files[0])[0]
+				s.editPeers(func(peer *mockPeer) { peer.isFull, peer.isNotAccepting = true, !isAccepting }, holder)
+				s.damageChunk(files[0], holder, 0)
+				s.markDamaged(files[0], holder)
+				s.waitForCondition("three copies are intact", policyDay, func() bool { return len(s.listIntactDiskCopies(files[0])) == 3 })
+			})
+		})
+	}
+}

@@ -22,8 +22,8 @@ type fileSlot struct {
 	peer *roster.Peer
 	// isReadable is a copy that may justify the eviction of another.
 	hasCopy, isReadable, isEvictable bool
-	// isSuspect is set if the peer fails audits, the upload or a read of the file.
-	isSuspect bool
+	// isSuspect is set if the peer is too slow, or fails audits, the upload or a read of the file. isCorrupt is such a failure on record.
+	isSuspect, isCorrupt bool
 	// isVerified is set once the job has read the copy back.
 	isVerified bool
 }
@@ -76,9 +76,10 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
+			isCorrupt:   splitBy(holder.Corrupt),
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
 			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
-			isSuspect:   isDamaged || peer.Distrusted || slices.Contains(j.failedPeerIDs, peer.ID),
+			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
 		})
 	}
 	return files, slots
@@ -108,7 +109,8 @@ func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot) (evi
 
 func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot) bool {
 	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
-	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted || slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
+	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted && !slot.isCorrupt ||
+		slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
 		return false
 	}
 	if !j.isForUpload {

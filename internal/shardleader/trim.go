@@ -33,7 +33,7 @@ type trimJob struct {
 	slotCount int
 	// isForUpload keeps the churn groups that an upload can use, and evicts nothing unless slotCount is reached.
 	isForUpload bool
-	// isForRepair evicts only the slots of distrusted peers.
+	// isForRepair evicts only the slots of distrusted peers, and damaged copies.
 	isForRepair bool
 	// failedPeerIDs failed that upload.
 	failedPeerIDs []uint64
