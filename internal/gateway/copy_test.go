@@ -57,9 +57,9 @@ func TestSourceThatExceedsPartTimeoutIsReadInChunks(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addFile(1, 3*partBytes, 1)
 		c.peers[0].uplink.Store(wire.PartSize / 200)
-		// The first attempt shows that the source is slow.
-		if !copyTestFiles(t.Context(), g, 1, 2, file) && !copyTestFiles(t.Context(), g, 1, 2, file) {
-			t.Error("two attempts did not copy the file from a source that needs 200 s for each part")
+		copyTestFiles(t.Context(), g, 1, 2, file) // This attempt shows that the source is slow.
+		if !copyTestFiles(t.Context(), g, 1, 2, file) {
+			t.Error("the second attempt did not copy the file from a source that needs 200 s for each part")
 		}
 	})
 }

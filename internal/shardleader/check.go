@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -293,14 +292,12 @@ func (l *Leader) readBackCopies(ctx context.Context, volumeID, peerID uint64, co
 	}
 }
 
-// listDamagedCopies asks the peer, because the catalog does not distinguish a copy that the peer found damaged from one
-// that it never had. A peer of release 1 does not answer.
+// listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
 func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	response, callErr := wire.ListDamagedCopies.Call(ctx, l.Network.Route(peerID), &wire.DamagedCopiesRequest{VolumeId: volumeID})
-	damaged, parseErr := seqset.Parse(response.GetGenerations())
-	if err := errors.Join(callErr, parseErr); err != nil {
+	damaged, err := l.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
+	if err != nil {
 		l.Logger.Debug("a peer did not list its damaged copies", "error", err)
 		return ""
 	}
