@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"strings"
@@ -47,7 +46,7 @@ func getSource(ctx context.Context, run *batchRun, source, outputPath string) er
 	if outputPath == "" {
 		return cliutil.UsageErrorf("OUTPUT is empty; expected a path, or '-' for standard output")
 	}
-	if outputPath == standardStreamPath && cliutil.IsJSON(run.command) {
+	if cliutil.IsJSON(run.command) && (outputPath == standardStreamPath || isDescriptorOf(outputPath, run.command.OutOrStdout())) {
 		return cliutil.UsageErrorf("--json needs an output file, because both would use standard output")
 	}
 	if isHash(source) {
@@ -116,12 +115,9 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 		return getDirectory(ctx, run, prefix, []client.Object{object}, outputPath)
 	case statErr == nil && !info.Mode().IsRegular():
 		// A rename would remove the device or pipe.
-		err = getToDevice(ctx, run.archive, object, outputPath, os.O_WRONLY)
-	case errors.Is(resolveErr, fsutil.ErrDescriptorPath) && isSameFile(info, run.command.OutOrStdout()):
-		// Only the descriptor itself advances the offset at which the shell's later output goes.
-		err = getToStream(ctx, run.archive, object, run.command.OutOrStdout())
+		err = getToDevice(ctx, run.archive, object, outputPath)
 	case errors.Is(resolveErr, fsutil.ErrDescriptorPath):
-		err = getToDevice(ctx, run.archive, object, outputPath, os.O_WRONLY|os.O_APPEND)
+		err = getToDescriptor(ctx, run.archive, object, target)
 	case resolveErr != nil:
 		err = fmt.Errorf("write %s: %w", outputPath, resolveErr)
 	default:
@@ -136,17 +132,19 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 	return cliutil.PrintResult(run.command, fileResult{object, outputPath, isUnchanged}, "")
 }
 
-func isSameFile(info fs.FileInfo, output io.Writer) bool {
+// isDescriptorOf reports whether path, such as /dev/stdout, names a descriptor of output's file.
+func isDescriptorOf(path string, output io.Writer) bool {
 	file, isFile := output.(*os.File)
-	if !isFile {
+	if _, err := fsutil.ResolvePath(path); !isFile || !errors.Is(err, fsutil.ErrDescriptorPath) {
 		return false
 	}
-	outputInfo, err := file.Stat()
-	return err == nil && os.SameFile(info, outputInfo)
+	info, err := os.Stat(path)
+	outputInfo, outputErr := file.Stat()
+	return err == nil && outputErr == nil && os.SameFile(info, outputInfo)
 }
 
-func getToDevice(ctx context.Context, archive *client.Client, object client.Object, path string, flag int) error {
-	output, err := openStream(ctx, path, flag)
+func getToDevice(ctx context.Context, archive *client.Client, object client.Object, path string) error {
+	output, err := openStream(ctx, path, os.O_WRONLY)
 	if err != nil {
 		return err
 	}
@@ -154,7 +152,22 @@ func getToDevice(ctx context.Context, archive *client.Client, object client.Obje
 	return getToStream(ctx, archive, object, output)
 }
 
+// getToDescriptor opens path only once the content is verified, so a failed download leaves its file unchanged.
+func getToDescriptor(ctx context.Context, archive *client.Client, object client.Object, path string) error {
+	return withVerifiedContent(ctx, archive, object, func(content io.Reader) error {
+		output, err := fsutil.OpenDescriptor(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(copyStream(ctx, output, content), output.Close())
+	})
+}
+
 func getToStream(ctx context.Context, archive *client.Client, object client.Object, output io.Writer) error {
+	return withVerifiedContent(ctx, archive, object, func(content io.Reader) error { return copyStream(ctx, output, content) })
+}
+
+func withVerifiedContent(ctx context.Context, archive *client.Client, object client.Object, use func(io.Reader) error) error {
 	return withSpoolFile(func(spool *os.File) error {
 		if err := archive.DownloadObject(ctx, object, nil, spool); err != nil {
 			return err
@@ -162,6 +175,6 @@ func getToStream(ctx context.Context, archive *client.Client, object client.Obje
 		if _, err := spool.Seek(0, io.SeekStart); err != nil {
 			return fmt.Errorf("rewind spool file: %w", err)
 		}
-		return copyStream(ctx, output, spool)
+		return use(spool)
 	})
 }

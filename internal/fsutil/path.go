@@ -40,9 +40,9 @@ func SplitPath(path string) (directory, name string) {
 // need not exist, unless a link leads to it.
 func ResolvePath(path string) (string, error) {
 	for linkCount := range maxLinkCount {
-		directory, _ := SplitPath(path)
+		directory, name := SplitPath(path)
 		if resolved, err := filepath.EvalSymlinks(directory); err == nil && descriptorDirectoryPattern.MatchString(resolved) {
-			return "", ErrDescriptorPath
+			return filepath.Join(resolved, name), ErrDescriptorPath
 		}
 		info, err := os.Lstat(path)
 		switch {

@@ -94,6 +94,19 @@ func TestGetAppendsToADescriptor(t *testing.T) {
 	}
 }
 
+func TestGetToADescriptorLeavesNoExtraBytes(t *testing.T) {
+	c := startCluster(t, "notes")
+	c.writeFile("output", "longer, earlier content")
+	output, err := os.OpenFile(filepath.Join(c.directory, "output"), os.O_RDWR, 0)
+	c.Require(err)
+	defer output.Close()
+	command := c.NewCommand("get", "family/notes", "/dev/fd/3")
+	command.ExtraFiles = []*os.File{output}
+	c.Require(command.Run())
+	c.expectFile("output", "notes")
+	c.RequireCommand(cliutil.ExitUsage, "get", "--json", "family/notes", "/dev/fd/1")
+}
+
 func TestGetFetchesAKeyThatEndsWithASlash(t *testing.T) {
 	c := startCluster(t, "alone/", "site/", "site/image")
 	c.RequireCommand(cliutil.ExitSuccess, "get", "family/alone/", filepath.Join(c.directory, "alone"))
