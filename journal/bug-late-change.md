@@ -18,15 +18,25 @@ a new `put`. Then 1 to 42% of the new files vanished. An overwrite reverted alik
 For a delete by hash the file's version is the fence, and for a bucket its version. A move records the source version that it copied, because a
 repeated move that deleted the source's current version could remove the last name of two crossing moves.
 
+A model tester then broke the first version of this fix in three ways.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| Cancelled HTTP/2 requests applied when a paused gateway resumed. | A stream's reset leaves the socket open. | The check waits until the server has processed every byte that the kernel has received. |
+| After packet loss, curl's abandoned delete applied. | TCP sends the request alone, and the FIN a round trip later. | Before a change that can destroy data, the gateway acknowledges the request and waits two round trips. |
+| A late attempt of a copy applied again once its source had changed. | The request's key included the source's hash. | It has only what the request itself names. |
+
 **Rejected.** The content's hash as a condition misses an upload of equal bytes. A plain compare-and-swap lets one of N concurrent writers pass in each
 round; here a change counts from its first attempt, so all pass in the second. The date in an S3 signature comes from the client's clock.
 
 **Tests.** `internal/e2e/namechanges`: `TestLateAttemptOfRetriedRequestChangesNothing`, `TestChangeOfDepartedClientDoesNotUndoLaterWrite` and
-`TestFailedChangeDoesNotApplyAfterItsAnswer`. `internal/catalog`: `TestFenceRefusesOnlyOvertakenChanges`.
+`TestFailedChangeDoesNotApplyAfterItsAnswer`. `internal/catalog`: `TestFenceRefusesOnlyOvertakenChanges`. `internal/httpserver`:
+`TestCheckClientSeesUnprocessedStreamReset`. The late FIN needs a link with latency, so a test covers only the computed wait.
 
 **Cost.** One more linearizable read for each change, and one or two records that last one to two hours. 64 writers of one key made 500 changes a second
 instead of 740, in one run on a busy machine. A change whose leader does not answer gets its 503 no sooner than 5.5 s after it was sent.
+An unconditional put, a delete and a change of a bucket take up to two more round trips to the client, and at most 1 s more.
 
-**What remains.** A request that a proxy or the network holds back, and delivers without its client's disconnect, looks like a new one. It is refused only
+**What remains.** A request that a proxy or the network holds back, and delivers more than two round trips before its client's disconnect, looks like a new one. It is refused only
 if another attempt with its key has succeeded within the last hour. A command that the leader proposed before its deadline can commit just after the 503, but
-never after a later write. All rules need catalog version 3 and upgraded gateways.
+never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

@@ -22,6 +22,9 @@ An equal object keeps its description.
 A further attempt of a request that has succeeded commits nothing, because the first did. `Client.MoveObject` also reports success if the source is gone and the
 destination has the content; it then relies on the attempt that moved it.
 
+The first version also renewed the reference in `put --dry-run`, so a concurrent `mv` took its sources for rewritten and kept them. A model tester found that.
+A dry run now confirms only the hash (`TestDryRunKeepsReferenceOfStoredFile`). The dry runs of earlier commands cannot be told from real ones, and still renew.
+
 **Rejected.** Adding the name's old reference again needs one command less, but races with its release, and does not fence a late delete.
 
 **Test.** `TestEverySuccessCommitsTheReferenceOfItsName` in `internal/e2e/namechanges`.

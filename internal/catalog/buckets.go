@@ -25,7 +25,7 @@ func (t *shardTransaction) setBucketOnce(command *wire.SetBucket) *wire.NameResu
 	}
 	result := t.setBucket(command)
 	if proto.Equal(result.Bucket, command.Record) {
-		log.recordRequest(command.RequestKey, result)
+		log.recordRequest(command.RequestKey, &wire.NameResult{})
 	}
 	return result
 }

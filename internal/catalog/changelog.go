@@ -152,10 +152,10 @@ func (l *changeLog) findRequest(requestKey []byte) *wire.NameResult {
 	return result
 }
 
+// recordRequest stores the result for the request's other attempts.
 func (l *changeLog) recordRequest(requestKey []byte, result *wire.NameResult) {
 	if l != nil && len(requestKey) > 0 {
-		l.t.write(makePeriodKey(prefixRequest, l.state.Period, requestKey),
-			&wire.NameResult{Status: result.Status, HasReplaced: result.HasReplaced, ModifiedMs: result.ModifiedMs, SourceReference: result.SourceReference})
+		l.t.write(makePeriodKey(prefixRequest, l.state.Period, requestKey), result)
 	}
 }
 

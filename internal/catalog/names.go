@@ -131,7 +131,9 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		}
 		// A request may follow a refused put with another one, but sends one delete.
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
-			log.recordRequest(change.RequestKey, result)
+			log.recordRequest(change.RequestKey, &wire.NameResult{
+				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
+			})
 		}
 	}
 	t.write(outcomeKey, result)

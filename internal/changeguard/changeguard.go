@@ -4,16 +4,14 @@
 // It calls CheckClient. It then sends a command that fails if that state has changed, and that has a Deadline. So the
 // command replaces only what the shard had while the client still waited, and is not proposed after the gateway's answer.
 //
-// A request can also be delayed on its way to the gateway, where no check can tell. ComputeRequestKey lets the shard
-// apply only one of its attempts.
+// A request can also be delayed on its way to the gateway, ahead of its client's disconnect. WaitForDisconnect covers
+// a round trip of that, and ComputeRequestKey lets the shard apply only one of the request's attempts.
 package changeguard
 
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
@@ -27,24 +25,6 @@ const (
 	// expiryMargin covers clock rates that differ, and the commit of a command that was proposed at its deadline.
 	expiryMargin = commandLifetime / 10
 )
-
-var errClientClosed = errors.New("the client has closed its connection")
-
-type socketKey struct{}
-
-// WithSocket returns the context of the requests that arrive on socket.
-func WithSocket(ctx context.Context, socket net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, socket)
-}
-
-// CheckClient returns an error unless the client still waits for its answer. It asks the kernel, because ctx ends only
-// once another goroutine has read the end of the stream, which after a pause of the process may be too late.
-func CheckClient(ctx context.Context) error {
-	if socket, ok := ctx.Value(socketKey{}).(net.Conn); ok && isClosedByPeer(socket) {
-		return errClientClosed
-	}
-	return ctx.Err()
-}
 
 // ComputeRequestKey returns the key of one change that a request makes, which subject identifies. It returns nil if the
 // client did not name its request, or if the catalog cannot record that yet.

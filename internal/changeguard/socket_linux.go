@@ -4,27 +4,45 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// isClosedByPeer reports whether a FIN or a reset has arrived, even behind unread bytes.
-func isClosedByPeer(socket net.Conn) bool {
+// controlSocket does nothing unless socket, which may be nil, has a descriptor. It fails if that is closed.
+func controlSocket(socket net.Conn, control func(fd int)) error {
 	conn, ok := socket.(syscall.Conn)
 	if !ok {
-		return false
+		return nil
 	}
-	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
 	raw, err := conn.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) {
-			events[0].Fd = int32(fd)
-			for {
-				if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
-					return
-				}
-			}
-		})
+	if err != nil {
+		return err
 	}
-	return err != nil || events[0].Revents != 0
+	return raw.Control(func(fd uintptr) { control(int(fd)) })
+}
+
+func inspectSocket(socket net.Conn) (state socketState) {
+	if controlSocket(socket, func(fd int) {
+		// A FIN counts as a received byte, so the poll comes second.
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state.receivedBytes = info.Bytes_received
+			state.idleTime, state.minRoundTrip = time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Min_rtt)*time.Microsecond
+		}
+		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		for {
+			if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
+				break
+			}
+		}
+		state.isClosed = events[0].Revents != 0
+	}) != nil {
+		state.isClosed = true
+	}
+	return state
+}
+
+// sendAcknowledgement sends a delayed TCP acknowledgement now. After a failure the kernel sends it later.
+func sendAcknowledgement(socket net.Conn) {
+	_ = controlSocket(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 }

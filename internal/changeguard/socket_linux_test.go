@@ -18,7 +18,7 @@ func TestCheckClientSeesCloseBehindUnreadBytes(t *testing.T) {
 	socket, err := listener.Accept()
 	testutil.RequireNoError(t, err)
 	defer socket.Close()
-	ctx := WithSocket(t.Context(), socket)
+	ctx := WithConnection(t.Context(), Connection{Socket: socket})
 	_, err = client.Write([]byte("request"))
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, CheckClient(ctx))

@@ -4,5 +4,7 @@ package changeguard
 
 import "net"
 
-// isClosedByPeer leaves the check to the request's context, because only Linux has POLLRDHUP.
-func isClosedByPeer(net.Conn) bool { return false }
+// inspectSocket leaves the check to the request's context, because only Linux has POLLRDHUP.
+func inspectSocket(net.Conn) socketState { return socketState{} }
+
+func sendAcknowledgement(net.Conn) {}

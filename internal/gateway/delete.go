@@ -31,6 +31,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	if err != nil {
 		return false, err
 	}
+	changeguard.WaitForDisconnect(ctx)
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	for {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 )
@@ -20,6 +21,16 @@ type coalescingConn struct {
 	mutex sync.Mutex
 	// held is nil unless writes are being merged.
 	held []byte
+	// processedBytes is readBytes at the start of the latest Read. TLS and the HTTP/2 server read only once they have
+	// applied every complete frame that they hold.
+	readBytes, processedBytes atomic.Uint64
+}
+
+func (c *coalescingConn) Read(buffer []byte) (int, error) {
+	c.processedBytes.Store(c.readBytes.Load())
+	count, err := c.Conn.Read(buffer)
+	c.readBytes.Add(uint64(count))
+	return count, err
 }
 
 // writeRecords writes buffers to secure, which a limitingListener accepted.

@@ -85,7 +85,11 @@ func New(config Config) *Server {
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			ctx = changeguard.WithSocket(admission.WithClient(ctx, conn.RemoteAddr()), getEntry(conn).socket)
+			connection := changeguard.Connection{Socket: getEntry(conn).socket}
+			if secure, isHTTP2 := conn.(*tls.Conn); isHTTP2 {
+				connection.ProcessedBytes = &secure.NetConn().(*coalescingConn).processedBytes
+			}
+			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr()), connection)
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),

@@ -38,6 +38,7 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	if err := checkChangeAccess(ctx, change); err != nil {
 		return nil, err
 	}
+	s.setRequestKey(ctx, change, nil)
 	return s.commitChange(ctx, shard, change)
 }
 

@@ -55,6 +55,7 @@ func (s *shard) setBucket(ctx context.Context, bucket string, record *wire.Bucke
 // commitBucket is setBucket in shard 0, for the one write with which a client's request takes effect. isRepeated means
 // that another attempt of the request has done so. The shard then does not have record, although isDone is set.
 func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket string, record *wire.BucketRecord) (isDone, isRepeated bool, err error) {
+	changeguard.WaitForDisconnect(ctx)
 	requestKey := changeguard.ComputeRequestKey(ctx, s.getDirectory(), action, bucket)
 	result, err := s.sendFenced(ctx, shard, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}

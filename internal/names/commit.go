@@ -83,6 +83,13 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 }
 
+// setRequestKey derives the key of a change only from its request, so that it is equal for all attempts. origin is
+// what the request gives as the content, or nil.
+func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, origin any) {
+	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
+		change.Condition.GetEntityTag(), len(change.SourceReference), origin)
+}
+
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
 // fails, the reference of change.Object is released, unless the change took effect.
 func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
@@ -133,8 +140,9 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	if object != nil && object.ModifiedMs == 0 {
 		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
 	}
-	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
-		object.GetSha256(), object.GetOffset(), object.GetSize(), change.Condition.GetEntityTag(), len(change.SourceReference))
+	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
+		changeguard.WaitForDisconnect(ctx)
+	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {

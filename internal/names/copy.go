@@ -37,7 +37,7 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, condition *C
 		if source == destination {
 			change.Condition = &Condition{Reference: object.Reference, EntityTag: condition.GetEntityTag(), IsAbsent: condition.GetIsAbsent()}
 		}
-		copied, _, err = s.writeObject(ctx, objectWrite{change: change})
+		copied, _, err = s.writeObject(ctx, objectWrite{change: change, source: source})
 		if source == destination && errors.Is(err, ErrConditionFailed) {
 			if current, statErr := s.Stat(ctx, source); statErr != nil {
 				return statErr
@@ -80,7 +80,7 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 			}
 			return err
 		}
-		write := objectWrite{change: newCopyChange(destination, object, nil)}
+		write := objectWrite{change: newCopyChange(destination, object, nil), source: source}
 		if !options.MayOverwrite {
 			write.checkExisting = refuseOtherContent(destination, object.Sha256)
 		}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type objectWrite struct {
 	change *wire.ChangeName
 	// upload has the content to store. It is nil if the object names a stored file.
 	upload *gateway.Upload
+	// source is the name that a copy reads.
+	source Name
 	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
 	// the current object or nil, and must refuse one with other content. An object that it accepts keeps its description.
 	checkExisting func(existing *Object) error
@@ -46,6 +49,12 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, nil, err
 	}
+	// Whether a completion has an upload depends on the file's copies, and its upload ID identifies the content.
+	if write.upload != nil && write.change.Object.UploadId == "" {
+		s.setRequestKey(ctx, write.change, write.upload.SHA256)
+	} else {
+		s.setRequestKey(ctx, write.change, write.source)
+	}
 	for range maxAttempts {
 		change, err := s.planChange(ctx, shard, write)
 		if err == nil {
@@ -56,7 +65,7 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 		result, err := s.commitChange(ctx, shard, change)
 		if err == nil {
-			return change.Object, result, nil
+			return cmp.Or(result.Object, change.Object), result, nil
 		}
 		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
 			return nil, nil, err

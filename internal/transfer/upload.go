@@ -136,8 +136,11 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 		return object, false, ExplainConflict(err)
 	}
 	if object = stored; !b.options.Resend {
-		// Proofs need the permission to write, which a dry run does not test.
-		if isUnchanged, err = b.archive.ConfirmObject(ctx, stored); b.options.IsDryRun && errors.Is(err, client.ErrDenied) {
+		// A dry run confirms only the content, because confirming a name writes it. Proofs by hash need the permission
+		// to write to every bucket, which a dry run does not test.
+		if !b.options.IsDryRun {
+			isUnchanged, err = b.archive.ConfirmObject(ctx, stored)
+		} else if isUnchanged, err = b.archive.Confirm(ctx, stored.SHA256); errors.Is(err, client.ErrDenied) {
 			isUnchanged, err = true, nil
 		}
 	}

@@ -108,6 +108,15 @@ func TestLateAttemptOfRetriedRequestChangesNothing(t *testing.T) {
 			}
 		})
 	}
+	c.runSubtest("s3-copy-of-changing-source", func(c testCluster) {
+		first := makeContent()
+		c.putObject("current", first)
+		c.runWithLateAttempt(func(_ *client.Client, api *s3.Client) error {
+			_, err := api.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("previous"), CopySource: new(bucket + "/current")})
+			return err
+		}, func() { c.putObject("current", makeContent()) })
+		c.requireContent(makeObjectPath("previous"), first)
+	})
 	c.runSubtest("delete-by-hash", func(c testCluster) {
 		content := makeContent()
 		file := c.Upload(content)

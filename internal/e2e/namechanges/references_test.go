@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -109,6 +110,23 @@ func TestEverySuccessCommitsTheReferenceOfItsName(t *testing.T) {
 			c.deleteObject(key)
 			c.waitForDeletion(content)
 		})
+	}
+}
+
+// A new reference would make a concurrent move keep its source.
+func TestDryRunKeepsReferenceOfStoredFile(t *testing.T) {
+	c, path := startCluster(t), filepath.Join(t.TempDir(), "photo")
+	c.Require(os.WriteFile(path, makeContent(), 0o600))
+	store := c.openStore(c.Client())
+	var references [][]byte
+	for _, flag := range []string{"--dry-run=false", "--dry-run"} {
+		c.RequireCommand(cliutil.ExitSuccess, "put", flag, path, bucket+"/photo")
+		object, err := store.Stat(t.Context(), names.Name{Bucket: bucket, Key: "photo"})
+		c.Require(err)
+		references = append(references, object.Reference)
+	}
+	if !bytes.Equal(references[0], references[1]) {
+		t.Errorf("the dry run changed the reference from %x to %x", references[0], references[1])
 	}
 }
 
