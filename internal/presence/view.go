@@ -1,8 +1,8 @@
 // Package presence merges the gateways' lists of connected peers into one view, and routes calls to peers.
 //
 // A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
-// only when a home gateway is observed, is settled and lacks it. Every other case is Unknown, so a failure of the
-// archive's own machines never looks like a mass departure.
+// only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
+// last link. Every other case is Unknown, so a failure of the archive's own machines never looks like a mass departure.
 //
 // All methods are safe for concurrent use. Reading the view takes no lock.
 package presence
@@ -61,7 +61,9 @@ type View struct {
 	cancel context.CancelFunc
 
 	// links maps the ID of each online peer to an immutable []peerLink, oldest connection first.
-	links              sync.Map
+	links sync.Map
+	// departures maps the IDs of peers without links to a departure.
+	departures         sync.Map
 	gateways           atomic.Pointer[[]*gateway] // sorted by address
 	heartbeatInterval  atomic.Int64
 	hasOnlinePeers     atomic.Bool
@@ -169,6 +171,9 @@ func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
 	if !v.hasOnlinePeers.Load() {
 		return state
+	}
+	if v.hasDeparted(peerID) {
+		state = Offline
 	}
 	for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
 		if home == nil {

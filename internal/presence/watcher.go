@@ -142,6 +142,9 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	v.linkCount += len(g.peerIDs)
 
 	if previous == observationSettled {
+		if next != previous {
+			v.forgetUnconfirmedDepartures(g)
+		}
 		g.observation.Store(uint32(next))
 	}
 	if v.linkCount == 0 {
@@ -149,7 +152,12 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	changedPeerIDs := make([]uint64, 0, len(changes))
 	for peerID, presence := range changes {
-		v.setLink(peerID, g, presence)
+		hadLink := len(v.getLinks(peerID)) > 0
+		if v.setLink(peerID, g, presence); len(v.getLinks(peerID)) > 0 {
+			v.departures.Delete(peerID)
+		} else if hadLink && !response.Snapshot && next == observationSettled {
+			v.departures.Store(peerID, departure{g, time.Now()})
+		}
 		changedPeerIDs = append(changedPeerIDs, peerID)
 	}
 	if next != previous || hadOnlinePeers != (v.linkCount > 0) {
