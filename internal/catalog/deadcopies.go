@@ -80,7 +80,7 @@ func (s *Shard) listDeleteBounds(reader pebble.Reader, firstKey []byte, limit in
 		err = proto.Unmarshal(iterator.Value(), record)
 		if bound := makeDeleteBound(record); bound != nil {
 			page.Tombstones = append(page.Tombstones, &wire.Tombstone{
-				Epoch: s.GetMeta().Epoch | wire.DeleteBoundFlag, FileId: slices.Clone(iterator.Key()[1:]), VolumeId: bound.VolumeId, Generation: bound.Generation,
+				Epoch: s.GetMeta().Epoch | wire.DeleteBoundFlag, FileId: slices.Clone(iterator.Key()[1:]), Generation: bound.Generation,
 			})
 		}
 	}

@@ -2,7 +2,7 @@ package catalog
 
 // After a rollback, peers can have generations of a file that the shard has no record of, and an expired peer can
 // bring one back at any time. So from its first rollback on, a shard keeps a record of each delete by hash. Recovery
-// kills the generations that were issued before the delete, and recovers any that may have been issued after it.
+// kills the generations up to the delete's generation base. Every later upload is above it; see skipEarlierGenerations.
 //
 // Before catalog version 3 a record is empty. It then covers every generation, and lasts only as long as one recovery.
 
@@ -12,17 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
-
-// volumeCounterGap is the most volumes that a shard is assumed to have created in a lost history. Volume IDs are
-// distinct without it; it orders them before the deletes that follow the rollback.
-const volumeCounterGap = 1 << 20
-
-func (t *shardTransaction) skipLostVolumeCounters() {
-	// No number of rollbacks may use up the volume IDs.
-	if t.hasCatalogVersion3() && t.meta.NextVolumeCounter < wire.MaxVolumeCounter/2 {
-		t.meta.NextVolumeCounter += volumeCounterGap
-	}
-}
 
 // recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
 // says nothing about the references of a lost history.
@@ -36,10 +25,7 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 		file.DeletedEpoch = t.meta.Epoch
 	case len(command.Reference) > 0:
 	case history.RollbackTimeMs != 0 && t.hasCatalogVersion3():
-		t.write(key, &catalogpb.HashDeleteRecord{
-			RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId,
-			NextVolumeCounter: t.meta.NextVolumeCounter, GenerationBase: t.meta.GenerationBase,
-		})
+		t.write(key, &catalogpb.HashDeleteRecord{RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId, GenerationBase: t.meta.GenerationBase})
 	case history.MayLackFiles:
 		t.write(key, &catalogpb.HashDeleteRecord{})
 	}
@@ -48,7 +34,7 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 func hasBound(record *catalogpb.HashDeleteRecord) bool { return record.RollbackTimeMs != 0 }
 
 // forgetHashDeletes follows a restore, or a rollback that a gateway has proved. The lost history then need not descend
-// from this state, so the records' numbers do not order its uploads.
+// from this state, and if it knew of no rollback, the records' numbers do not order its uploads.
 func (t *shardTransaction) forgetHashDeletes() {
 	t.fail(t.batch.DeleteRange(makeKey(prefixHashDelete), makeKey(prefixHashDelete+1), nil))
 }
@@ -64,8 +50,8 @@ func (t *shardTransaction) clearRecoveryTables() {
 	}))
 }
 
-// isDeletedByClient reports whether a client deleted a file after a volume's unknown generation of it was issued.
-func (t *shardTransaction) isDeletedByClient(volumeID uint64, entry *wire.FileEntry) bool {
+// isDeletedByClient reports whether a client deleted a file after an unknown generation of it was issued.
+func (t *shardTransaction) isDeletedByClient(entry *wire.FileEntry) bool {
 	if t.meta.History == nil {
 		return t.readFile(entry.FileId).DeletedEpoch == t.meta.Epoch
 	}
@@ -73,18 +59,15 @@ func (t *shardTransaction) isDeletedByClient(volumeID uint64, entry *wire.FileEn
 	if !t.read(makeIDKey(prefixHashDelete, entry.FileId), record) {
 		return false
 	}
-	bound := makeDeleteBound(record)
-	return bound == nil || wire.IsVolumeBeforeBound(volumeID, bound.VolumeId) && entry.Generation <= bound.Generation
+	return !hasBound(record) || entry.Generation <= record.GenerationBase
 }
 
-// makeDeleteBound excludes every later upload, which goes to a volume of the delete's term, to one of a later term, or
-// above the generation base of an earlier one. It returns nil for an empty record.
+// makeDeleteBound returns nil for an empty record.
 func makeDeleteBound(record *catalogpb.HashDeleteRecord) *wire.FileVersion {
 	if !hasBound(record) {
 		return nil
 	}
-	volumeID := wire.MakeVolumeID(0, wire.GetTermTag(record.TermId), min(record.NextVolumeCounter, wire.MaxVolumeCounter))
-	return &wire.FileVersion{VolumeId: volumeID, Generation: record.GenerationBase}
+	return &wire.FileVersion{Generation: record.GenerationBase}
 }
 
 // ReadDeleteBound returns the DeleteBound of a wire.DeleteFileResponse, or nil if no delete of the file is on record.

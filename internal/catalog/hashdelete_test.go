@@ -127,6 +127,32 @@ func TestDeletedFileDoesNotReturnFromEarlierLostHistory(t *testing.T) {
 	})
 }
 
+func TestDeleteBoundOrdersUploadsOfTwoRestoresOfOneBackup(t *testing.T) {
+	first, second := openHistoryShard(t), openHistoryShard(t)
+	defer first.close()
+	defer second.close()
+	first.restore(first.advanceClock())
+	first.beginTerm()
+	for range 3 {
+		first.openVolume()
+	}
+	first.uploadAndDelete(2, 0)
+	earlier := first.uploadTo(1, 0)
+	bound, err := ReadDeleteBound(first.db, makeFileID(2))
+	requireSuccess(t, err)
+
+	second.now = first.now.Add(time.Minute)
+	second.restore(second.advanceClock())
+	second.beginTerm()
+	if later := second.uploadTo(2, 0); later.Generation <= bound.Generation {
+		t.Errorf("%v is within the bound %v of an earlier delete", later, bound)
+	}
+	second.uploadAndDelete(1, 0)
+	if second.recoverFile(earlier.VolumeId, 1, earlier.Generation, 1, 2, 3); second.isCommitted(1) {
+		t.Errorf("%v is live again after a later delete", earlier)
+	}
+}
+
 func TestDeleteDoesNotCoverUploadOfLaterLostHistory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		lost, oldDisk := openHistoryShard(t), openHistoryShard(t)

@@ -78,7 +78,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 	file := t.readFile(entry.FileId)
 	isSameVolume := file.VolumeId == volume.ID
 	switch {
-	case t.isDeletedByClient(volume.ID, entry),
+	case t.isDeletedByClient(entry),
 		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
 			countHolders(volume, file.Generation) >= wire.MinWitnesses:
 		// A client deleted the content after the rollback, or a later generation replaced this one.

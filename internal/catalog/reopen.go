@@ -55,7 +55,7 @@ func (t *shardTransaction) isAcknowledgedAfterDelete(volumeID uint64, marked *wi
 		t.fail(err)
 	}
 	return marked.Generation <= t.meta.GenerationBase && deleted.Acknowledgement < marked.Acknowledgement &&
-		MayPrecedeLostAcknowledgement(t.meta, volumeID, deleted) && !t.isDeletedByClient(volumeID, marked)
+		MayPrecedeLostAcknowledgement(t.meta, volumeID, deleted) && !t.isDeletedByClient(marked)
 }
 
 // reopenGeneration makes a dead generation unknown, and cancels the orders to remove it.

@@ -102,7 +102,6 @@ func (t *shardTransaction) beginRollback(now time.Time) {
 	t.advanceNumberBases(now)
 	t.meta.GenerationBase += generationsPerSecond
 	t.meta.PlacementBase += minPlacementGap
-	t.skipLostVolumeCounters()
 }
 
 func (t *shardTransaction) recordRecoveryProgress(progress *wire.RecoveryProgress) Result {
@@ -142,7 +141,7 @@ func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
 func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) {
 	// The recovery may have ended before this peer's return, because the peer was expired or not on the roster.
 	mayLackFile := t.meta.History.GetMayLackFiles() || t.hasCatalogVersion3() && t.meta.History.GetRollbackTimeMs() != 0
-	if !mayLackFile || t.isDeletedByClient(command.VolumeId, entry) {
+	if !mayLackFile || t.isDeletedByClient(entry) {
 		return
 	}
 	record := &wire.RecoverVolumeRequest{VolumeId: command.VolumeId, Files: []*wire.FileEntry{entry}}

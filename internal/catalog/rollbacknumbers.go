@@ -62,10 +62,15 @@ func isOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
 	return termID != 0 && wire.GetVolumeTag(volumeID) == wire.GetTermTag(termID)
 }
 
-// skipEarlierGenerations moves a volume past every generation that a lost history may have issued.
+// skipEarlierGenerations moves a volume past every generation that a lost history may have issued. After a rollback
+// it moves new volumes too, so that a generation shows in any volume whether it was issued after a delete.
 func (t *shardTransaction) skipEarlierGenerations(volume *Volume) {
-	if t.meta.History != nil && !isOfCurrentTerm(t.meta, volume.ID) {
+	switch base := t.meta.GenerationBase; {
+	case t.meta.History == nil:
+	case !isOfCurrentTerm(t.meta, volume.ID):
 		t.skipEarlierNumbers(volume)
+	case t.hasCatalogVersion3() && t.meta.History.RollbackTimeMs != 0 && volume.LastGeneration < base:
+		volume.Purged, volume.LastGeneration = volume.Purged.Union(seqset.Range(volume.LastGeneration+1, base+1)), base
 	}
 }
 

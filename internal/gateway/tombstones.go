@@ -35,13 +35,6 @@ type tombstoneKey struct {
 
 func (k tombstoneKey) isBound() bool { return k.Epoch&wire.DeleteBoundFlag != 0 }
 
-func (k tombstoneKey) appliesToVolume(volumeID uint64) bool {
-	if k.isBound() {
-		return wire.IsVolumeBeforeBound(volumeID, k.VolumeID)
-	}
-	return volumeID == k.VolumeID
-}
-
 // tombstoneRecord is a wire.Tombstone of fixed size. Its fields are exported for encoding/binary.
 type tombstoneRecord struct {
 	Key        tombstoneKey
@@ -270,7 +263,7 @@ func (l *tombstoneLog) revokeEntry(entry tombstoneEntry, liveGeneration uint64) 
 }
 
 func (e tombstoneEntry) coversGeneration(volumeID, generation uint64) bool {
-	return e.Generation != 0 && generation <= e.Generation && e.Key.appliesToVolume(volumeID)
+	return e.Generation != 0 && generation <= e.Generation && (e.Key.isBound() || e.Key.VolumeID == volumeID)
 }
 
 func (l *tombstoneLog) coversGeneration(id crypt.FileID, volumeID, generation uint64) bool {

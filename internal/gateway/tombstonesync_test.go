@@ -142,7 +142,7 @@ const lostGeneration = 100
 
 // deleteWithBound repeats the delete with a bound that covers lostGeneration, which the file's holder then claims.
 func (c *rollbackCluster) deleteWithBound(t *testing.T, g *Gateway, file testFile) {
-	c.deleteBound.Store(&wire.FileVersion{VolumeId: wire.MakeVolumeID(0, 1, mockVolumeID+1), Generation: lostGeneration})
+	c.deleteBound.Store(&wire.FileVersion{Generation: lostGeneration})
 	expectDelete(t, g, file, false, nil)
 	c.peers[0].claimedGeneration.Store(lostGeneration)
 }

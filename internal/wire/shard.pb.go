@@ -1172,7 +1172,7 @@ type DeleteFileResponse struct {
 	// True when another attempt of the request was applied. This one changed nothing.
 	IsRepeated bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	// Set after a delete by hash in a shard that has had a rollback. The file's generations up to this one are deleted
-	// in every volume for which wire.IsVolumeBeforeBound is true, including those that the catalog has no record of.
+	// in every volume, including those that the catalog has no record of.
 	DeleteBound *FileVersion `protobuf:"bytes,60,opt,name=delete_bound,json=deleteBound,proto3" json:"delete_bound,omitempty"`
 	// True if the request's pending generation will never be committed.
 	IsPendingDead bool `protobuf:"varint,61,opt,name=is_pending_dead,json=isPendingDead,proto3" json:"is_pending_dead,omitempty"`
@@ -1339,7 +1339,7 @@ type WatchDeletesResponse struct {
 	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// An encoded HistoryPosition.
 	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
-	// It changes with each term, and whenever holdfast recover changes the shard. Tombstones may then be missing or wrong.
+	// It changes with each term and rollback, and whenever holdfast recover changes the shard. Tombstones may then be missing or wrong.
 	TombstoneVersion uint64 `protobuf:"fixed64,60,opt,name=tombstone_version,json=tombstoneVersion,proto3" json:"tombstone_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

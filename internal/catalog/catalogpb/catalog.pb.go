@@ -312,13 +312,12 @@ func (x *ShardMeta) GetCatalogVersion() uint32 {
 // HashDeleteRecord has the fields of ShardMeta at a file's last delete by hash, which order it among lost uploads.
 // It is empty before catalog version 3.
 type HashDeleteRecord struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	RollbackTimeMs    int64                  `protobuf:"varint,1,opt,name=rollback_time_ms,json=rollbackTimeMs,proto3" json:"rollback_time_ms,omitempty"`
-	TermId            uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
-	NextVolumeCounter uint64                 `protobuf:"varint,3,opt,name=next_volume_counter,json=nextVolumeCounter,proto3" json:"next_volume_counter,omitempty"`
-	GenerationBase    uint64                 `protobuf:"varint,4,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RollbackTimeMs int64                  `protobuf:"varint,1,opt,name=rollback_time_ms,json=rollbackTimeMs,proto3" json:"rollback_time_ms,omitempty"`
+	TermId         uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	GenerationBase uint64                 `protobuf:"varint,4,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HashDeleteRecord) Reset() {
@@ -361,13 +360,6 @@ func (x *HashDeleteRecord) GetRollbackTimeMs() int64 {
 func (x *HashDeleteRecord) GetTermId() uint64 {
 	if x != nil {
 		return x.TermId
-	}
-	return 0
-}
-
-func (x *HashDeleteRecord) GetNextVolumeCounter() uint64 {
-	if x != nil {
-		return x.NextVolumeCounter
 	}
 	return 0
 }
@@ -2144,11 +2136,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
 	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\x125\n" +
 	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\x12'\n" +
-	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\"\xae\x01\n" +
+	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
-	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12.\n" +
-	"\x13next_volume_counter\x18\x03 \x01(\x04R\x11nextVolumeCounter\x12'\n" +
+	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
 	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\x88\x04\n" +
 	"\n" +
 	"FileRecord\x128\n" +
