@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,6 +14,15 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// GetDescriptorLimit returns the number of file descriptors that the process may open.
+func GetDescriptorLimit() uint64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxUint64
+	}
+	return uint64(limit.Cur) //nolint:unconvert // The field is signed on FreeBSD.
+}
 
 // OpenDescriptor opens a regular file for writing, by the path that ResolvePath returned with ErrDescriptorPath. The
 // result shares the offset of this process's descriptor, at which the shell's later output goes. The file ends there,

@@ -34,7 +34,7 @@ func (g *StallGuard) Run(operation func() error) error {
 	}
 	g.overdueCount.Add(1)
 	go func() {
-		<-done
+		<-done //nolint:errcheck // The caller has had ErrStalled.
 		g.overdueCount.Add(-1)
 	}()
 	return ErrStalled

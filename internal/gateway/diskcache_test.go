@@ -168,7 +168,7 @@ func TestDamagedResponseWaitsForHolderToReconnect(t *testing.T) {
 				content, err := g.Read(t.Context(), file.sha256, 0, -1)
 				testutil.RequireNoError(t, err)
 				defer content.Close()
-				testutil.RequireNoError(t, os.Remove(listCacheFiles(t, config.CacheDirectory)[5]))
+				testutil.RequireNoError(t, os.Truncate(listCacheFiles(t, config.CacheDirectory)[5], 0))
 				c.peers[0].isStopped.Store(true)
 				defer time.AfterFunc(outageTime, func() { c.peers[0].isStopped.Store(false) }).Stop()
 				var body bytes.Buffer
@@ -190,5 +190,26 @@ func TestDownloadOnFailedDiskLeavesMemoryForPhotos(t *testing.T) {
 			defer content.Close()
 		}
 		expectRead(t, g, c.addFile(2, 500_000, 1), nil)
+	})
+}
+
+func TestResponseOutlastsTheRemovalOfItsFilesAndHolders(t *testing.T) {
+	config := Config{CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, maxBufferedBytes+1, 1)
+		// The second round starts with cached segments whose files are gone.
+		for range 2 {
+			c.peers[0].isStopped.Store(false)
+			content, err := g.Read(t.Context(), file.sha256, 0, -1)
+			testutil.RequireNoError(t, err)
+			synctest.Wait()
+			testutil.RequireNoError(t, os.RemoveAll(config.CacheDirectory))
+			c.peers[0].isStopped.Store(true)
+			var body bytes.Buffer
+			if _, err := content.WriteTo(&body); err != nil || !bytes.Equal(file.data, body.Bytes()) {
+				t.Errorf("WriteTo wrote %d of %d bytes and returned %v", body.Len(), len(file.data), err)
+			}
+			content.Close()
+		}
 	})
 }

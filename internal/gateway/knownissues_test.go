@@ -29,7 +29,7 @@ func runKnownIssue(t *testing.T, peerCount int, config Config, findSymptom func(
 	return symptom
 }
 
-func TestResponseOutlastsItsCacheAndHolders(t *testing.T) {
+func TestResponseOutlastsDiskDamageAndItsHolders(t *testing.T) {
 	config := Config{CacheDirectory: t.TempDir()}
 	symptom := runKnownIssue(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) error {
 		file := c.addFile(1, maxBufferedBytes+1, 1)
@@ -37,7 +37,7 @@ func TestResponseOutlastsItsCacheAndHolders(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		defer content.Close()
 		for _, path := range listCacheFiles(t, config.CacheDirectory) {
-			testutil.RequireNoError(t, os.Remove(path))
+			testutil.RequireNoError(t, os.Truncate(path, 0))
 		}
 		c.peers[0].isStopped.Store(true)
 		var body bytes.Buffer
@@ -46,7 +46,7 @@ func TestResponseOutlastsItsCacheAndHolders(t *testing.T) {
 		}
 		return err
 	})
-	testutil.ExpectFailure(t, "a large response is aborted when its cache files and its holders both vanish", symptom)
+	testutil.ExpectFailure(t, "a large response is aborted when the gateway's disk damages it and its holders leave", symptom)
 }
 
 func TestUploadOutlastsItsClientsTimeouts(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -43,7 +44,7 @@ type dataLinkTable struct {
 
 func newDataLinkTable() *dataLinkTable {
 	t := &dataLinkTable{nearlyFull: make(chan struct{}, 1), dials: map[uint64]*dial{}}
-	t.limit = int(min(maxDataLinks, getDescriptorLimit()/2))
+	t.limit = int(min(maxDataLinks, fsutil.GetDescriptorLimit()/2))
 	return t
 }
 

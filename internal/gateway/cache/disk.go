@@ -3,8 +3,10 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,9 @@ const (
 	maxConcurrentReads  = 256
 	maxConcurrentOffers = 32
 	maxConcurrentPins   = 512
+	// The segments of responses use at most one in descriptorDivisor of the process's descriptors, and maxOpenFiles.
+	descriptorDivisor = 16
+	maxOpenFiles      = 1 << 16
 )
 
 // ErrNoSpace means that the disk cannot hold a transfer.
@@ -35,6 +40,7 @@ var ErrNoSpace = errors.New("the gateway's disk is full")
 type Disk struct {
 	files               segmentFiles
 	reads, offers, pins admission.Budget
+	openFiles           admission.Budget
 	errorCount          atomic.Int64
 
 	mutex sync.Mutex
@@ -46,7 +52,8 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	d := &Disk{
 		files: segmentFiles{directory: directory, processID: rand.Uint32(), guard: fsutil.StallGuard{Timeout: stallTimeout}},
 		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers},
-		pins: admission.Budget{Limit: maxConcurrentPins},
+		pins:      admission.Budget{Limit: maxConcurrentPins},
+		openFiles: admission.Budget{Limit: int64(min(fsutil.GetDescriptorLimit()/descriptorDivisor, maxOpenFiles))},
 		index: index{
 			capacityBytes: capacityBytes, frequencies: newSketch(capacityBytes / SegmentBytes),
 			entries: map[Key]*entry{}, largeFiles: map[crypt.FileID]map[*entry]struct{}{},
@@ -59,18 +66,23 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 // wait for a later call, by when any late write of them has ended.
 func (d *Disk) editIndex(edit func(*index)) {
 	var garbage []*entry
+	var unusedFiles []*os.File
 	d.mutex.Lock()
 	if edit(&d.index); !d.files.guard.IsStalled() {
-		garbage, d.index.garbage = d.index.garbage, nil
+		garbage, unusedFiles, d.index.garbage, d.index.unusedFiles = d.index.garbage, d.index.unusedFiles, nil, nil
 	}
 	d.mutex.Unlock()
-	for position, e := range garbage {
-		if !d.files.removeFile(e.key, e.serial) {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			d.index.garbage = append(d.index.garbage, garbage[position:]...)
-			return
-		}
+	for len(unusedFiles) > 0 && d.files.closeFile(unusedFiles[0]) {
+		unusedFiles = unusedFiles[1:]
+		d.openFiles.Release(1)
+	}
+	for len(garbage) > 0 && d.files.removeFile(garbage[0].key, garbage[0].serial) {
+		garbage = garbage[1:]
+	}
+	if len(garbage)+len(unusedFiles) > 0 {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.index.garbage, d.index.unusedFiles = append(d.index.garbage, garbage...), append(d.index.unusedFiles, unusedFiles...)
 	}
 }
 
@@ -153,7 +165,7 @@ func (d *Disk) Get(key Key, cipher *crypt.FileCipher) *Buffer {
 		return nil
 	}
 	defer d.reads.Release(1)
-	return Pin{d, e}.Read(cipher)
+	return Pin{disk: d, entry: e}.Read(cipher)
 }
 
 // Offer caches a segment if it is worth more than those that it would evict. plain is the whole segment.
@@ -168,7 +180,7 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 	var pin Pin
 	d.editIndex(func(x *index) {
 		if sealedBytes := crypt.ComputeSealedSize(int64(len(plain))); x.entries[key] == nil && x.evictFor(key, roundToBlocks(sealedBytes), cost) {
-			pin = Pin{d, x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
+			pin = Pin{disk: d, entry: x.addEntry(key, d.files.newSerial(), sealedBytes, cost)}
 			x.pinEntry(pin.entry)
 			x.cacheEntry(pin.entry)
 		}
@@ -182,6 +194,8 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 type Pin struct {
 	disk  *Disk
 	entry *entry
+	// file is the entry's open file, or nil.
+	file *os.File
 }
 
 // Pin stores a segment, whose whole plaintext is plain, until the result is released.
@@ -212,6 +226,40 @@ func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32
 	return pin, pin.writeFile(cipher, plain)
 }
 
+// PinOpen is Pin for a response. While descriptors are free, the segment also outlasts the removal of its file.
+func (d *Disk) PinOpen(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) (Pin, error) {
+	pin, err := d.Pin(key, cipher, plain, cost)
+	if err != nil {
+		return Pin{}, err
+	}
+	if d.editIndex(func(*index) { pin.file = pin.entry.file }); pin.file != nil || !d.openFiles.TryAcquire(1) {
+		return pin, nil
+	}
+	file, err := d.files.openFile(key, pin.entry.serial)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The segment was cached, and its file has been removed since.
+		if err := pin.writeFile(cipher, plain); err != nil {
+			d.openFiles.Release(1)
+			return Pin{}, err
+		}
+		file, err = d.files.openFile(key, pin.entry.serial)
+	}
+	if err != nil {
+		d.openFiles.Release(1)
+		pin.discard()
+		return Pin{}, err
+	}
+	d.editIndex(func(x *index) {
+		if pin.entry.file == nil {
+			pin.entry.file = file
+		} else {
+			x.unusedFiles = append(x.unusedFiles, file)
+		}
+		pin.file = pin.entry.file
+	})
+	return pin, nil
+}
+
 // writeFile releases the pin if it fails.
 func (p Pin) writeFile(cipher *crypt.FileCipher, plain []byte) error {
 	sealed := cipher.Seal(bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))[:0], plain, p.entry.key.Index*SegmentChunks)
@@ -235,7 +283,7 @@ func (p Pin) discard() {
 func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
 	first, fileSize := p.entry.key.Index*SegmentChunks, cipher.GetFileSize()
 	chunks := crypt.ChunkRange{First: first, End: first + 1}.ExtendTo(SegmentChunks, fileSize)
-	sealed, err := p.disk.files.readFile(p.entry.key, p.entry.serial, chunks.GetSealedLength(fileSize))
+	sealed, err := p.disk.files.readFile(p.entry.key, p.entry.serial, p.file, chunks.GetSealedLength(fileSize))
 	if errors.Is(err, fsutil.ErrStalled) {
 		return nil
 	}

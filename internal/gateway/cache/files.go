@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -91,21 +90,38 @@ func (f *segmentFiles) writeFile(key Key, serial uint64, sealed []byte) error {
 	})
 }
 
-// readFile returns length bytes from bufferpool.
-func (f *segmentFiles) readFile(key Key, serial uint64, length int64) ([]byte, error) {
+func (f *segmentFiles) openFile(key Key, serial uint64) (*os.File, error) {
+	var file *os.File
+	if err := f.guard.Run(func() (err error) {
+		file, err = os.Open(f.getPath(key, serial))
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// readFile returns length bytes from bufferpool. It opens the segment's file if file is nil.
+func (f *segmentFiles) readFile(key Key, serial uint64, file *os.File, length int64) ([]byte, error) {
 	sealed := bufferpool.Get(int(length))
-	if err := f.guard.Run(func() error {
-		file, err := os.Open(f.getPath(key, serial))
-		if err != nil {
-			return err
+	if err := f.guard.Run(func() (err error) {
+		if file == nil {
+			if file, err = os.Open(f.getPath(key, serial)); err != nil {
+				return err
+			}
+			defer file.Close()
 		}
-		defer file.Close()
-		_, err = io.ReadFull(file, sealed)
+		_, err = file.ReadAt(sealed, 0)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	return sealed, nil
+}
+
+// closeFile returns false if the disk has stalled.
+func (f *segmentFiles) closeFile(file *os.File) bool {
+	return !errors.Is(f.guard.Run(file.Close), fsutil.ErrStalled)
 }
 
 // removeFile returns false if the disk has stalled. The next process adopts or removes a file that remains otherwise.

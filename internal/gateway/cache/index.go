@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type entry struct {
 	// cacheIndex is the entry's position in index.cached, or -1.
 	cacheIndex int32
 	retention  *list.Element
+	// file, if not nil, stays open until the last pin ends.
+	file *os.File
 }
 
 type retention struct {
@@ -54,6 +57,8 @@ type index struct {
 	retentions, partRetentions           list.List
 	cachedBytes, pinnedBytes, totalBytes int64
 	garbage                              []*entry
+	// unusedFiles are still open.
+	unusedFiles []*os.File
 }
 
 func (x *index) addEntry(key Key, serial uint64, sealedBytes int64, cost float32) *entry {
@@ -77,6 +82,9 @@ func (x *index) pinEntry(e *entry) {
 func (x *index) unpinEntry(e *entry) {
 	if e.pinCount--; e.pinCount == 0 {
 		x.pinnedBytes -= e.diskBytes
+		if e.file != nil {
+			x.unusedFiles, e.file = append(x.unusedFiles, e.file), nil
+		}
 	}
 }
 

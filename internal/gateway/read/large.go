@@ -125,7 +125,7 @@ func (c *Content) keepPiece(p piece) error {
 	c.CacheHit = c.CacheHit && p.source == sourceCache
 	for segment := range p.chunks.SplitAt(cache.SegmentChunks) {
 		plain := p.buffer.SliceBytes(segment.GetPlainOffset(), cache.SegmentBytes)
-		pin, err := c.reader.Disk.Pin(cache.GetKey(c.file.ID, segment), c.cipher, plain, p.cost)
+		pin, err := c.reader.Disk.PinOpen(cache.GetKey(c.file.ID, segment), c.cipher, plain, p.cost)
 		switch {
 		case err == nil:
 			c.pieces = append(c.pieces, piece{chunks: segment, pin: pin})
