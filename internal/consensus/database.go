@@ -26,6 +26,7 @@ const (
 	appliedPrefix    = 0x03 // consensuspb.AppliedState
 	compactedPrefix  = 0x04 // consensuspb.EntryID of the entry before the log's first
 	logPrefix        = 0x05 // followed by the big-endian index: raftpb.Entry
+	handoverPrefix   = 0x06 // consensuspb.Handover
 	firstStatePrefix = 0x10 // this and above belong to the state machine
 )
 

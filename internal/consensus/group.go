@@ -118,6 +118,9 @@ func (g *Group) run() (*consensuspb.Membership, error) {
 	}
 	g.cancel()
 	g.replica.stop()
+	if err == nil && g.replica.canHandOver() && g.replica.writer.isIdle() {
+		err = g.replica.storeHandover()
+	}
 	return g.replica.tombstone, errors.Join(err, g.discardStagedSnapshot(), g.closeDatabase())
 }
 

@@ -75,6 +75,8 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
+	// isClosing is set if Close, and not a failure, stops the host.
+	isClosing atomic.Bool
 
 	// lifecycleMutex serializes the creation and deletion of replicas on disk. It is taken before mutex.
 	lifecycleMutex sync.Mutex
@@ -120,6 +122,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		response, err := h.handleDeliver(h.ctx, request)
 		return response, nil, err
 	})
+	handoverMethod.Handle(mux, h.handleHandover)
 	surveyMethod.Handle(mux, h.handleSurvey)
 	snapshotMethod.HandleWithPayload(mux, h.handleSnapshotChunk)
 	return h, nil
@@ -330,6 +333,7 @@ func (h *Host) reportFailure(err error) {
 func (h *Host) Close() error {
 	h.closeOnce.Do(func() {
 		h.mutex.Lock()
+		h.isClosing.Store(h.ctx.Err() == nil)
 		h.cancel()
 		h.mutex.Unlock()
 		h.goroutines.Wait()

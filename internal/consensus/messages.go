@@ -60,6 +60,7 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	if sender.incarnation != 0 && sender.incarnation != envelope.Incarnation && r.node.BasicStatus().RaftState == raft.StateLeader {
 		r.resetProgress(sender.address)
 	}
+	r.endHandoverUnlessFrom(sender.address, envelope.Incarnation)
 	sender.heardAt, sender.incarnation = time.Now(), envelope.Incarnation
 	sender.appliedIndex, sender.isRecovering, sender.hasStorageFault = envelope.AppliedIndex, envelope.Recovering, envelope.HasStorageFault
 	if !r.recovery.allowsMessage(message) {

@@ -49,6 +49,10 @@ type replica struct {
 	// leadDone is closed when the latest call of Config.Lead has returned.
 	leadDone chan struct{}
 	recovery recovery
+	// handoverToken is the token that this replica found on its disk, or zero. It never changes.
+	handoverToken uint64
+	// issuedHandover is the token that this replica last issued to another voter, or nil.
+	issuedHandover *issuedHandover
 	// outgoingSnapshots has the IDs of the members to which a snapshot is being sent.
 	outgoingSnapshots map[uint64]bool
 	// stagedSnapshot is set only while its MsgSnap is being processed.
@@ -67,6 +71,9 @@ func newReplica(group *Group, trustDisk bool) (*replica, error) {
 		Group: group, address: address, memberID: computeMemberID(address), incarnation: rand.Uint64() | 1, log: log,
 		contacts: map[uint64]*contact{}, outgoingSnapshots: map[uint64]bool{},
 		recovery: recovery{isSurveyed: trustDisk, isComplete: trustDisk, completionEntry: log.last},
+	}
+	if r.handoverToken, err = loadHandoverToken(log); err != nil {
+		return nil, err
 	}
 	r.refreshContacts()
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -108,6 +115,9 @@ func (r *replica) runLoop() (err error) {
 	for err == nil && r.tombstone == nil {
 		select {
 		case <-r.ctx.Done():
+			if r.canHandOver() {
+				return r.drainWorkers()
+			}
 			return nil
 		case <-timer.C:
 			timer.Reset(syncutil.GetTimeToTick(tickInterval))

@@ -68,6 +68,10 @@ func (s *survey) evaluate() surveyOutcome {
 			needsFence = needsFence || isVoter(membership, s.asker)
 		}
 	}
+	if s.hasConfirmedHandover(outcome) {
+		// The asker's disk has all its votes and acknowledgements.
+		outcome.isSufficient, needsFence = true, false
+	}
 	var campaignTerm, leaderTerm uint64
 	for address, answer := range s.answers {
 		outcome.term, campaignTerm = max(outcome.term, answer.Term), max(campaignTerm, answer.Term, answer.CampaignTerm)
@@ -88,13 +92,14 @@ func (s *survey) evaluate() surveyOutcome {
 }
 
 // runSurvey asks contacts, and every member that an answer names, until the outcome is settled or all have replied.
-func (g *Group) runSurvey(own *consensuspb.SurveyResponse, contacts []string, fenceTerm uint64) surveyOutcome {
+// It runs outside the Raft loop, and reads only fields that never change.
+func (r *replica) runSurvey(own *consensuspb.SurveyResponse, contacts []string, fenceTerm uint64) surveyOutcome {
 	type reply struct {
 		address string
 		answer  *consensuspb.SurveyResponse // nil if the call failed
 	}
-	ctx, cancel := context.WithTimeout(g.ctx, surveyTimeout)
-	s := survey{asker: g.host.config.Address, answers: map[string]*consensuspb.SurveyResponse{g.host.config.Address: own}}
+	ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout)
+	s := survey{asker: r.address, answers: map[string]*consensuspb.SurveyResponse{r.address: own}}
 	replies, isAsked, outstandingCount := make(chan reply), map[string]bool{s.asker: true}, 0
 	defer func() {
 		cancel()
@@ -115,8 +120,8 @@ func (g *Group) runSurvey(own *consensuspb.SurveyResponse, contacts []string, fe
 			isAsked[address] = true
 			outstandingCount++
 			go func() {
-				request := &consensuspb.SurveyRequest{GroupId: g.id, FenceTerm: fenceTerm}
-				answer, err := surveyMethod.Call(ctx, g.host.config.Pool.Get(address), request)
+				request := &consensuspb.SurveyRequest{GroupId: r.id, FenceTerm: fenceTerm, Asker: r.address, Incarnation: r.incarnation, HandoverToken: r.handoverToken}
+				answer, err := surveyMethod.Call(ctx, r.host.config.Pool.Get(address), request)
 				if err != nil {
 					answer = nil
 				}
@@ -142,6 +147,7 @@ func (h *Host) handleSurvey(ctx context.Context, request *consensuspb.SurveyRequ
 		err := group.callInLoop(ctx, func(r *replica) error {
 			err := r.advanceTerm(request.FenceTerm)
 			answer = r.describeState()
+			answer.ConfirmsHandover = r.confirmHandover(request)
 			return err
 		})
 		if err != nil {

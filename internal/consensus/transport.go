@@ -19,6 +19,7 @@ var (
 	deliverMethod  = link.Method[consensuspb.DeliverRequest, consensuspb.Empty]{ID: 200, Name: "RaftDeliver"}
 	surveyMethod   = link.Method[consensuspb.SurveyRequest, consensuspb.SurveyResponse]{ID: 201, Name: "RaftSurvey"}
 	snapshotMethod = link.Method[consensuspb.SnapshotChunk, consensuspb.Empty]{ID: 202, Name: "RaftSnapshot"}
+	handoverMethod = link.Method[consensuspb.HandoverRequest, consensuspb.Handover]{ID: 203, Name: "RaftHandover"}
 )
 
 const (

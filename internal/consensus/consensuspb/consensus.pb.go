@@ -381,7 +381,12 @@ type SurveyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The replica advances to at least this term before it answers.
-	FenceTerm     uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	// The asking replica's address and Envelope.incarnation. Releases 1 and 2 send neither.
+	Asker       string `protobuf:"bytes,3,opt,name=asker,proto3" json:"asker,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The token that the asker stored when it last stopped, or zero.
+	HandoverToken uint64 `protobuf:"fixed64,5,opt,name=handover_token,json=handoverToken,proto3" json:"handover_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +435,27 @@ func (x *SurveyRequest) GetFenceTerm() uint64 {
 	return 0
 }
 
+func (x *SurveyRequest) GetAsker() string {
+	if x != nil {
+		return x.Asker
+	}
+	return ""
+}
+
+func (x *SurveyRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SurveyRequest) GetHandoverToken() uint64 {
+	if x != nil {
+		return x.HandoverToken
+	}
+	return 0
+}
+
 // SurveyResponse is empty from a host that has never had a replica of the group.
 type SurveyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -445,8 +471,10 @@ type SurveyResponse struct {
 	Membership *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Memberships that are in the log but not applied.
 	PendingMemberships []*Membership `protobuf:"bytes,8,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True if the replica issued the request's handover_token, and knows of no other start of the asker since.
+	ConfirmsHandover bool `protobuf:"varint,9,opt,name=confirms_handover,json=confirmsHandover,proto3" json:"confirms_handover,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -535,6 +563,127 @@ func (x *SurveyResponse) GetPendingMemberships() []*Membership {
 	return nil
 }
 
+func (x *SurveyResponse) GetConfirmsHandover() bool {
+	if x != nil {
+		return x.ConfirmsHandover
+	}
+	return false
+}
+
+// HandoverRequest asks for a token with which a stopping replica can later show that its disk is current.
+type HandoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Sender        string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverRequest) Reset() {
+	*x = HandoverRequest{}
+	mi := &file_consensus_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverRequest) ProtoMessage() {}
+
+func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverRequest.ProtoReflect.Descriptor instead.
+func (*HandoverRequest) Descriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HandoverRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *HandoverRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *HandoverRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// Handover is that token. The stored message also has the end of the log.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	LastEntry     *EntryID               `protobuf:"bytes,2,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_consensus_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Handover) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Handover) GetLastEntry() *EntryID {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
 // SnapshotChunk is part of a snapshot. Its payload is keys and values in key order, each prefixed by its uvarint length.
 type SnapshotChunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +703,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensus_consensus_proto_msgTypes[8]
+	mi := &file_consensus_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +715,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[8]
+	mi := &file_consensus_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +728,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetGroupId() uint32 {
@@ -669,11 +818,14 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
-	"\x05Empty\"I\n" +
+	"\x05Empty\"\xa8\x01\n" +
 	"\rSurveyRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x93\x03\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12\x14\n" +
+	"\x05asker\x18\x03 \x01(\tR\x05asker\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0ehandover_token\x18\x05 \x01(\x06R\rhandoverToken\"\xc0\x03\n" +
 	"\x0eSurveyResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -685,7 +837,16 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1e.holdfast.consensus.MembershipR\n" +
 	"membership\x12O\n" +
-	"\x13pending_memberships\x18\b \x03(\v2\x1e.holdfast.consensus.MembershipR\x12pendingMemberships\"\x8b\x02\n" +
+	"\x13pending_memberships\x18\b \x03(\v2\x1e.holdfast.consensus.MembershipR\x12pendingMemberships\x12+\n" +
+	"\x11confirms_handover\x18\t \x01(\bR\x10confirmsHandover\"f\n" +
+	"\x0fHandoverRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\tR\x06sender\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\\\n" +
+	"\bHandover\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12:\n" +
+	"\n" +
+	"last_entry\x18\x02 \x01(\v2\x1b.holdfast.consensus.EntryIDR\tlastEntry\"\x8b\x02\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -709,17 +870,19 @@ func file_consensus_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_consensus_proto_rawDescData
 }
 
-var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_consensus_consensus_proto_goTypes = []any{
-	(*Membership)(nil),     // 0: holdfast.consensus.Membership
-	(*EntryID)(nil),        // 1: holdfast.consensus.EntryID
-	(*AppliedState)(nil),   // 2: holdfast.consensus.AppliedState
-	(*Envelope)(nil),       // 3: holdfast.consensus.Envelope
-	(*DeliverRequest)(nil), // 4: holdfast.consensus.DeliverRequest
-	(*Empty)(nil),          // 5: holdfast.consensus.Empty
-	(*SurveyRequest)(nil),  // 6: holdfast.consensus.SurveyRequest
-	(*SurveyResponse)(nil), // 7: holdfast.consensus.SurveyResponse
-	(*SnapshotChunk)(nil),  // 8: holdfast.consensus.SnapshotChunk
+	(*Membership)(nil),      // 0: holdfast.consensus.Membership
+	(*EntryID)(nil),         // 1: holdfast.consensus.EntryID
+	(*AppliedState)(nil),    // 2: holdfast.consensus.AppliedState
+	(*Envelope)(nil),        // 3: holdfast.consensus.Envelope
+	(*DeliverRequest)(nil),  // 4: holdfast.consensus.DeliverRequest
+	(*Empty)(nil),           // 5: holdfast.consensus.Empty
+	(*SurveyRequest)(nil),   // 6: holdfast.consensus.SurveyRequest
+	(*SurveyResponse)(nil),  // 7: holdfast.consensus.SurveyResponse
+	(*HandoverRequest)(nil), // 8: holdfast.consensus.HandoverRequest
+	(*Handover)(nil),        // 9: holdfast.consensus.Handover
+	(*SnapshotChunk)(nil),   // 10: holdfast.consensus.SnapshotChunk
 }
 var file_consensus_consensus_proto_depIdxs = []int32{
 	1, // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.consensus.EntryID
@@ -729,12 +892,13 @@ var file_consensus_consensus_proto_depIdxs = []int32{
 	1, // 4: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.consensus.EntryID
 	0, // 5: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.consensus.Membership
 	0, // 6: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.consensus.Membership
-	2, // 7: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 7: holdfast.consensus.Handover.last_entry:type_name -> holdfast.consensus.EntryID
+	2, // 8: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_consensus_consensus_proto_init() }
@@ -748,7 +912,7 @@ func file_consensus_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_consensus_proto_rawDesc), len(file_consensus_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
