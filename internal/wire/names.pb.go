@@ -1846,6 +1846,8 @@ type GetNamesResponse struct {
 	Cursor *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The basis of a change's deadline.
 	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	// The version of the coordinator's directory. A gateway checks a change's credential against one that is as new.
+	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1901,6 +1903,13 @@ func (x *GetNamesResponse) GetLeaderTime() *LeaderTime {
 		return x.LeaderTime
 	}
 	return nil
+}
+
+func (x *GetNamesResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 func (x *GetNamesResponse) GetMayLackNames() bool {
@@ -2468,12 +2477,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xbf\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xec\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
-	"leaderTime\x12$\n" +
+	"leaderTime\x12+\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8a\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
