@@ -112,6 +112,9 @@ func (c *coordinator) runRoster(ctx context.Context, loaded *loadedRoster) *load
 	loaded.ctx, loaded.stop = ctx, func() { cancel(); <-stopped }
 	go func() {
 		defer close(stopped)
+		var worker sync.WaitGroup
+		defer worker.Wait()
+		worker.Go(func() { c.closeRosterGaps(ctx, loaded) })
 		loaded.Run(ctx, c.changedPeers)
 	}()
 	c.mutex.Lock()
@@ -120,6 +123,20 @@ func (c *coordinator) runRoster(ctx context.Context, loaded *loadedRoster) *load
 	close(c.rosterChanged)
 	c.rosterChanged = make(chan struct{})
 	return loaded
+}
+
+// closeRosterGaps gives a roster what other coordinators recorded while this one was down, paused or cut off.
+func (c *coordinator) closeRosterGaps(ctx context.Context, loaded *loadedRoster) {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(followInterval)) {
+		group, root := c.getRoot()
+		if root.Directory == nil || root.Meta.HistoryVersion != loaded.historyVersion || !loaded.CanCloseGap(time.Duration(root.Meta.LastObservationMs)*time.Millisecond) {
+			continue
+		}
+		if err := group.View(func(reader pebble.Reader) error { return loaded.CloseGap(c.getHistory(reader, root)) }); err != nil {
+			c.config.Logger.Warn("cannot read the uptime history; retrying", "error", err)
+			syncutil.Sleep(ctx, catchUpTimeout)
+		}
+	}
 }
 
 func (c *coordinator) getHistory(reader pebble.Reader, root catalog.RootState) roster.History {

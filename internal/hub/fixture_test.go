@@ -45,6 +45,8 @@ type testGateway struct {
 	*Hub
 	proxy *livenesstest.Proxy
 	stop  func()
+	// lastSeenPath applies from the next start.
+	lastSeenPath string
 	// network carries the connections that the gateway dials.
 	network *delayNetwork
 }
@@ -91,6 +93,7 @@ func (c *testCluster) serveGateway(g *testGateway) {
 		Authority:        c.authority,
 		Pool:             livenesstest.NewPoolOn(c.t, g.network, c.authority),
 		AdvertiseAddress: g.proxy.GetAddress(),
+		LastSeenPath:     g.lastSeenPath,
 		Logger:           slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts

@@ -37,6 +37,8 @@ type Config struct {
 	PeerSendDelay time.Duration
 	// IsDirectoryConfirmed reports whether the directory is known not to come from an old disk. nil means that it is.
 	IsDirectoryConfirmed func() bool
+	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
+	LastSeenPath string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -108,6 +110,9 @@ func New(config Config) *Hub {
 		hasSettings:     make(chan struct{}),
 		settingsChanged: make(chan struct{}, 1),
 	}
+	if config.LastSeenPath != "" {
+		h.loadLastSeen()
+	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
 	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
@@ -125,6 +130,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.serveCtx = ctx
 	h.mutex.Unlock()
 	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
+	if h.config.LastSeenPath != "" {
+		h.waitGroup.Go(func() { h.saveLastSeen(ctx) })
+	}
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
 	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx) })

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -11,7 +12,7 @@ const (
 	ticksPerInterval = 4
 	// minPingTicks is the number of ticks that a peer has to answer a ping, however late an overloaded gateway sent it.
 	minPingTicks = ticksPerInterval * 3 / 2
-	// minIsolatedSessions is the number of peers that must all be overdue for the gateway to suspect its own network.
+	// minIsolatedSessions is the number of peers that must all be overdue or disconnect for the gateway to suspect its own network.
 	minIsolatedSessions = 8
 	// An incarnation stays unsettled while its session count grows by more than 1/growthDivisor, and by more than
 	// minGrowth, per heartbeat interval, but for at most maxSettleExtension.
@@ -117,6 +118,10 @@ func (h *Hub) checkSessions() (silent []*session) {
 	switch {
 	case !o.isIsolated && !hasJustResumed && activeCount == 0 && overdueCount >= minIsolatedSessions:
 		h.config.Logger.Warn("every peer is silent; this gateway may have lost its network", "peer_count", overdueCount)
+		o.isIsolated = true
+		h.startIncarnation(now)
+	case !o.isIsolated && activeCount == 0 && h.sessionCount == 0 && slices.Max(o.recentCounts[:]) >= minIsolatedSessions:
+		h.config.Logger.Warn("every peer has disconnected at once; this gateway may have lost its network")
 		o.isIsolated = true
 		h.startIncarnation(now)
 	case o.isIsolated && activeCount > 0:

@@ -91,6 +91,13 @@ type Roster struct {
 	// stablePeers is replaced, never modified. rankedAt is the policy time of that.
 	stablePeers atomic.Pointer[map[uint64]bool]
 	rankedAt    time.Duration
+	gap         gap
+	// onlineTimes has the policy time at which this roster last saw each peer online.
+	onlineTimes map[uint64]time.Duration
+	// lastTickAt is the real time at which Run last advanced the table.
+	lastTickAt time.Time
+	// isBlind is set while no peer is online, as when this coordinator is cut off.
+	isBlind bool
 }
 
 // Load builds a roster from the root group's records. getClock returns the directory's current clock.
@@ -99,7 +106,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 	if err != nil {
 		return nil, err
 	}
-	r.source, r.distrustCounts = source, map[uint64]int{}
+	r.source, r.distrustCounts, r.onlineTimes = source, map[uint64]int{}, map[uint64]time.Duration{}
 	// Nobody observed the peers between the last observation and now.
 	r.advance(time.Duration(history.Root.Meta.LastObservationMs) * time.Millisecond)
 	for index := range r.table.Peers {
@@ -107,6 +114,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 	}
 	r.clock = newClock(getClock, r.table.Now)
 	r.advance(r.clock.getTime())
+	r.openGap()
 	r.refreshAll()
 	r.rankStablePeers()
 	return r, nil
@@ -135,8 +143,14 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 		case <-changedPeers.Ready():
 		}
 		r.mutex.Lock()
+		// The monotonic clock may stop while the machine sleeps, so the wall clock is compared too.
+		now := time.Now()
+		wasPaused := !r.lastTickAt.IsZero() && max(now.Sub(r.lastTickAt), now.Round(0).Sub(r.lastTickAt.Round(0))) > minPause
+		if r.lastTickAt = now; wasPaused {
+			r.skipPause()
+		}
 		r.advance(r.clock.getTime())
-		if version := r.source.GetObservationVersion(); version != observationVersion {
+		if version := r.source.GetObservationVersion(); version != observationVersion || wasPaused {
 			observationVersion = version
 			r.refreshAll()
 		}
@@ -247,7 +261,12 @@ func (r *Roster) observeAll(peerIDs []uint64, observed policy.Presence) {
 }
 
 func (r *Roster) refreshAll() {
-	for _, peerID := range r.source.ListOnlinePeers() {
+	onlinePeerIDs := r.source.ListOnlinePeers()
+	if r.isBlind && len(onlinePeerIDs) > 0 {
+		r.openGap()
+	}
+	r.isBlind = len(onlinePeerIDs) == 0
+	for _, peerID := range onlinePeerIDs {
 		r.putPeer(peerID, nil)
 	}
 	for _, peer := range r.table.Peers {
@@ -271,6 +290,7 @@ func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 		observed = policy.Offline
 	case presence.Unknown:
 	}
+	r.noteOnlineTime(&peer)
 	if mayHaveVisited && observed != policy.Online {
 		peer.AbsenceVersion++
 	}

@@ -81,7 +81,7 @@ func (l *Leader) expireHolders(ctx context.Context, volumeID uint64, files seqse
 			return nil
 		}
 		index := slices.IndexFunc(volume.Holders, func(holder catalog.Holder) bool {
-			return l.getClass(&holder).includes(classExpirable) && l.confirmAbsence(ctx, holder.PeerID)
+			return l.getClass(&holder).includes(classExpirable) && !l.Roster.HasRecentGap() && l.confirmAbsence(ctx, holder.PeerID)
 		})
 		if index < 0 {
 			return ctx.Err()

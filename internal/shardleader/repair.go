@@ -60,6 +60,11 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 				volumes = append(volumes, m.describeVolume(state)...)
 			}
 		}
+		// belowFloorSince starts again with each leader, and whenever no copy is reachable. The holders' absences do not.
+		for index := range volumes {
+			volume := &volumes[index]
+			volume.BelowFloorSince = min(volume.BelowFloorSince, table.Now-table.Population.ComputeTimeBelowFloor(volume.Holders))
+		}
 		for _, transfer := range m.planner.PlanRepairs(volumes) {
 			if !m.startRepair(ctx, transfer, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
 				m.planner.FinishTransfer(transfer)
