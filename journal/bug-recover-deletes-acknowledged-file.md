@@ -21,7 +21,7 @@ otherwise keeps the file and lists it under `kept_files`.
 | Multipart completion, and its repetition | One of the three above |
 | A merge of duplicates by `recover`, which stands for both uploads | `RecoverVolume` |
 
-After a known rollback the leader also stores the number on the volume's online holders and on four other peers, before it answers. A wrapper around
+The leader also stores the number on the volume's online holders: in the background, or after a known rollback before it answers and on four other peers too. A wrapper around
 its Raft group does that, so no request can omit it. Such a *mark* is the tombstone of a reserved file ID, so released peers store it unchanged.
 
 The first version still lost the file in two cases of a second rollback: `recover` ran while every marked peer was offline, or the second backup was from after
@@ -39,9 +39,9 @@ unknown again, and `recover` records it. Deletes that follow the rollback carry 
 `TestRecoverKeepsFileAcknowledgedAfterRestore` and its neighbours in `internal/e2e/recovery`. `TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement`
 shows that deletes still apply, and `TestRestoreOfDeleteKeepsLaterAcknowledgement` and `reopen_test.go` the reopening.
 
-**Costs.** The first confirmation of a file in each later term is a Raft command. After a rollback, each acknowledgement of an older file waits for
+**Costs.** The first confirmation of a file in each later term is a Raft command, and that or its first copy or move is a sync on each online holder. After a rollback, each acknowledgement of an older file waits for
 a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. Each later delete leaves 64 more on each holder.
 A deleted file stays if it had a number and fewer than two holders have the delete's. One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
 
-**Still open.** After a *second* rollback only the peers' marks remain. There are none if the acknowledgement preceded the first rollback's detection and no `recover`
-followed it, or if it was a copy or move while no peer was online. `TestUndetectedAcknowledgementOutlastsSecondRollback` shows the first case as an expected failure.
+**Still open, by the code.** After a *second* rollback only the peers' marks remain, and a mark is sent once. There is none if the leader stopped right after its answer
+without a known rollback, or if a copy or move ran while no peer was online, unless `recover` ran before the second rollback.

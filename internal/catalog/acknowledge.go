@@ -3,7 +3,7 @@ package catalog
 // A rollback can undo a delete, and the file can then be acknowledged again under the generation that the peers'
 // tombstones name. Any term may follow a rollback, so every acknowledgement of an earlier term's generation is numbered
 // with the term's generation base. A delete passes that number to the peers, and recovery obeys only tombstones that
-// have the latest. After a known rollback the peers get the number at once, because this history may be lost too.
+// have the latest. The peers get the number at once, because this history may be lost too.
 
 import (
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -11,9 +11,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// PendingMark is a mark that the leader sends to a volume's holders before it answers.
+// PendingMark is a mark that the leader sends to a volume's holders.
 type PendingMark struct {
 	VolumeID uint64
+	// IsAwaited is set after a known rollback. The leader then sends the mark before it answers.
+	IsAwaited bool
 	wire.Mark
 }
 
@@ -24,16 +26,20 @@ func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord)
 
 // markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.
 func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord) {
-	if NeedsAcknowledgement(t.meta, file) {
-		if file.Acknowledgement = t.meta.GenerationBase; t.getVolume(file.VolumeId).Inherited.Contains(file.Generation) {
-			t.addPendingMark(file)
-		}
+	if !NeedsAcknowledgement(t.meta, file) {
+		return
+	}
+	isInherited := t.getVolume(file.VolumeId).Inherited.Contains(file.Generation)
+	if isInherited || file.Acknowledgement != t.meta.GenerationBase {
+		file.Acknowledgement = t.meta.GenerationBase
+		t.addPendingMark(file)
+		t.marks[len(t.marks)-1].IsAwaited = isInherited
 	}
 }
 
 func (t *shardTransaction) addPendingMark(file *catalogpb.FileRecord) {
 	if file.Acknowledgement != 0 {
-		t.marks = append(t.marks, PendingMark{file.VolumeId, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}})
+		t.marks = append(t.marks, PendingMark{file.VolumeId, true, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}})
 	}
 }
 

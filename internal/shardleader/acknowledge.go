@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,25 +22,60 @@ const (
 	otherMarkedPeerCount = 4
 	// maxMarkedVolumes bounds the volumes whose marks one command sends at a time.
 	maxMarkedVolumes = 64
+	// Beyond maxBackgroundMarkCommands, a command waits for its marks.
+	maxBackgroundMarkCommands = 1024
 )
 
-// markingGroup sends a command's marks to the holders before it returns the result, whichever request proposed it.
+// markingGroup sends a command's marks to the holders, whichever request proposed it.
 type markingGroup struct {
 	Group
 	leader *Leader
 	// network is not guarded, because a mark removes nothing.
 	network Network
+	// backgroundCommands has an element for each command whose marks are sent after its result.
+	backgroundCommands chan struct{}
+}
+
+func newMarkingGroup(leader *Leader, network Network) markingGroup {
+	return markingGroup{leader.Group, leader, network, make(chan struct{}, maxBackgroundMarkCommands)}
 }
 
 // Propose implements catalog.Proposer.
 func (g markingGroup) Propose(ctx context.Context, command []byte) (any, error) {
 	outcome, err := g.Group.Propose(ctx, command)
 	result, _ := outcome.(catalog.Result)
-	if len(result.Marks) == 0 {
-		return outcome, err
+	if len(result.Marks) > 0 && !g.startBackgroundMarks(result.Marks) {
+		g.sendAllMarks(ctx, result.Marks)
 	}
+	return outcome, err
+}
+
+// startBackgroundMarks spares a request the peers' round trip, unless a rollback is known. It reports whether it did.
+func (g markingGroup) startBackgroundMarks(marks []catalog.PendingMark) bool {
+	if slices.ContainsFunc(marks, func(mark catalog.PendingMark) bool { return mark.IsAwaited }) {
+		return false
+	}
+	select {
+	case g.backgroundCommands <- struct{}{}:
+	default:
+		return false
+	}
+	// Run waits for the units of proposals.
+	if !g.leader.proposals.TryAcquire(1) {
+		<-g.backgroundCommands
+		return false
+	}
+	go func() {
+		defer g.leader.proposals.Release(1)
+		g.sendAllMarks(g.leader.waitForTerm(), marks)
+		<-g.backgroundCommands
+	}()
+	return true
+}
+
+func (g markingGroup) sendAllMarks(ctx context.Context, marks []catalog.PendingMark) {
 	requests := map[uint64]*wire.RemoveRequest{}
-	for _, mark := range result.Marks {
+	for _, mark := range marks {
 		if requests[mark.VolumeID] == nil {
 			requests[mark.VolumeID] = &wire.RemoveRequest{VolumeId: mark.VolumeID}
 		}
@@ -54,10 +90,10 @@ func (g markingGroup) Propose(ctx context.Context, command []byte) (any, error) 
 		})
 	}
 	_ = volumes.Wait() // The tasks return no error.
-	return outcome, err
 }
 
-// selectMarkedPeers returns a volume's online holders, which may have copies or tombstones, and some other online peers.
+// selectMarkedPeers returns a volume's online holders, which may have copies or tombstones, and after a rollback
+// some other online peers.
 func (l *Leader) selectMarkedPeers(volume *catalog.Volume) (peerIDs []uint64) {
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range volume.Holders {
@@ -65,7 +101,10 @@ func (l *Leader) selectMarkedPeers(volume *catalog.Volume) (peerIDs []uint64) {
 				peerIDs = append(peerIDs, holder.PeerID)
 			}
 		}
-		peerCount, limit := uint64(len(table.Peers)), len(peerIDs)+otherMarkedPeerCount
+		peerCount, limit := uint64(len(table.Peers)), len(peerIDs)
+		if !volume.Inherited.IsEmpty() {
+			limit += otherMarkedPeerCount
+		}
 		for offset := uint64(0); offset < peerCount && len(peerIDs) < limit; offset++ {
 			if peer := &table.Peers[(volume.ID*otherMarkedPeerCount+offset)%peerCount]; peer.IsOnline() && volume.FindPeer(peer.ID) == nil {
 				peerIDs = append(peerIDs, peer.ID)

@@ -117,7 +117,7 @@ func New(config Config) *Leader {
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
-	l.Group = markingGroup{l.Group, l, config.Network}
+	l.Group = newMarkingGroup(l, config.Network)
 	l.maintenance = newMaintenance(l)
 	l.history = newHistoryMonitor(l)
 	return l

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
@@ -200,12 +202,24 @@ func TestUndetectedAcknowledgementOutlastsSecondRollback(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, servers...)
 	c.waitForRunningPeers()
 	c.Upload(file.Content)
+	c.WaitUntil(func() error { return c.checkMarks(c.ListDiskCopies(file)[0]) })
 	c.restoreBackup(backupPath, holders...)
-	var symptom error
-	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 0 {
-		symptom = fmt.Errorf("recover deleted %d files", report.DeletedFiles)
+	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 0 || report.KeptFiles != 1 {
+		t.Fatalf("recover reported %+v; expected one kept file", report)
 	}
-	testutil.ExpectFailure(t, "a restore after an undetected rollback deletes a file that was stored again in between", symptom)
+	c.waitUntilReadable(file)
+}
+
+// checkMarks fails unless one of a peer's packs has a mark.
+func (c testCluster) checkMarks(peer string) error {
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(peer).DataDirectory, "packs", "*.pack"))
+	prefix := wire.Mark{}.Encode().FileId[:24]
+	for _, path := range paths {
+		if pack, err := os.ReadFile(path); err == nil && bytes.Contains(pack, prefix) {
+			return nil
+		}
+	}
+	return errors.Join(fmt.Errorf("%s has no mark", peer), err)
 }
 
 func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
