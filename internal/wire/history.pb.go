@@ -445,12 +445,9 @@ type ShardHistory struct {
 	// True from a rollback until holdfast recover.
 	MayLackNames bool `protobuf:"varint,4,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	// True from a rollback until every unexpired peer is inventoried.
-	MayLackFiles bool `protobuf:"varint,5,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
-	// ShardMeta.generation_base after the last BeginRollback with closes_public_buckets. That rollback accounts for every
-	// position with a lower base.
-	RollbackGenerationBase uint64 `protobuf:"varint,6,opt,name=rollback_generation_base,json=rollbackGenerationBase,proto3" json:"rollback_generation_base,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	MayLackFiles  bool `protobuf:"varint,5,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardHistory) Reset() {
@@ -516,13 +513,6 @@ func (x *ShardHistory) GetMayLackFiles() bool {
 		return x.MayLackFiles
 	}
 	return false
-}
-
-func (x *ShardHistory) GetRollbackGenerationBase() uint64 {
-	if x != nil {
-		return x.RollbackGenerationBase
-	}
-	return 0
 }
 
 // HistoryCommand is a Raft command of catalog version 2.
@@ -926,14 +916,13 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\"O\n" +
 	"\x19ShareConfirmationResponse\x122\n" +
-	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\"\xfa\x01\n" +
+	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
 	"\x10rollback_time_ms\x18\x03 \x01(\x03R\x0erollbackTimeMs\x12$\n" +
 	"\x0emay_lack_names\x18\x04 \x01(\bR\fmayLackNames\x12$\n" +
-	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\x128\n" +
-	"\x18rollback_generation_base\x18\x06 \x01(\x04R\x16rollbackGenerationBase\"\xac\x02\n" +
+	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\"\xac\x02\n" +
 	"\x0eHistoryCommand\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\rbegin_term_id\x18\x02 \x01(\x06H\x00R\vbeginTermId\x12E\n" +
