@@ -203,3 +203,27 @@ func TestRollbackRecordedInTermOfDeleteLeavesFileDeleted(t *testing.T) {
 	s.detectRollbackFromPeers()
 	expectDeleted(false)
 }
+
+func TestLateWitnessOfRecordedRollbackUndoesNoDelete(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	reportLostTerm := func(termID, generationBase uint64) {
+		position := &wire.HistoryPosition{Epoch: s.GetMeta().Epoch, TermId: termID, ChangeCount: 1, GenerationBase: generationBase}
+		s.applyHistory(&wire.HistoryCommand{Command: &wire.HistoryCommand_BeginRollback{BeginRollback: &wire.BeginRollback{LostPosition: position}}})
+	}
+	firstBase, secondBase := computeGenerationBase(s.advanceClock()), computeGenerationBase(s.advanceClock())
+	s.beginTerm()
+	reportLostTerm(2, secondBase)
+	s.uploadAndDelete(1, 0)
+	rollbackTimeMs := s.GetMeta().History.RollbackTimeMs
+	reportLostTerm(1, firstBase)
+	if s.recoverFile(lostVolumeID, 1, 1, 4, 5); s.isCommitted(1) || s.GetMeta().History.RollbackTimeMs != rollbackTimeMs {
+		t.Fatalf("another term of the same lost history was recorded as a rollback: %v", s.GetMeta())
+	}
+
+	laterBase := computeGenerationBase(s.advanceClock())
+	s.beginTerm()
+	if reportLostTerm(3, laterBase); s.GetMeta().History.RollbackTimeMs == rollbackTimeMs {
+		t.Fatal("a term that followed the first rollback was not recorded as lost")
+	}
+}

@@ -66,6 +66,10 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 	if position.TermId == 0 || position.Epoch != meta.Epoch || position.TermId == meta.History.GetTermId() {
 		return false, nil
 	}
+	// A lost history can have many terms, and a witness of any of them can return late.
+	if position.GenerationBase != 0 && position.GenerationBase < meta.ProvenRollbackBase {
+		return false, nil
+	}
 	termEnd := &wrapperspb.UInt64Value{}
 	_, err := readRecord(reader, makeKey(prefixTermEnd, position.TermId), termEnd)
 	return err == nil && position.ChangeCount > termEnd.Value, err
@@ -83,7 +87,10 @@ func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosit
 		t.write(makeKey(prefixTermEnd, lostPosition.TermId), wrapperspb.UInt64(math.MaxUint64))
 		t.forgetHashDeletes()
 	}
-	t.beginRollback(now)
+	isProven := lostPosition != nil || t.meta.History.RollbackTimeMs == 0
+	if t.beginRollback(now); isProven && t.hasCatalogVersion3() {
+		t.meta.ProvenRollbackBase = t.meta.GenerationBase
+	}
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
 	t.fail(err)
 	for _, volumeID := range volumeIDs {

@@ -177,8 +177,10 @@ type ShardMeta struct {
 	History *wire.ShardHistory `protobuf:"bytes,43,opt,name=history,proto3" json:"history,omitempty"`
 	// The catalog version whose rules the shard applies to every command, or zero before version 3.
 	CatalogVersion uint32 `protobuf:"varint,60,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// generation_base after the last rollback that was the first, or that a lost position proved. It needs catalog version 3.
+	ProvenRollbackBase uint64 `protobuf:"varint,61,opt,name=proven_rollback_base,json=provenRollbackBase,proto3" json:"proven_rollback_base,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardMeta) Reset() {
@@ -305,6 +307,13 @@ func (x *ShardMeta) GetHistory() *wire.ShardHistory {
 func (x *ShardMeta) GetCatalogVersion() uint32 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetProvenRollbackBase() uint64 {
+	if x != nil {
+		return x.ProvenRollbackBase
 	}
 	return 0
 }
@@ -2120,7 +2129,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\x9b\x04\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xcd\x04\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2136,7 +2145,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0eplacement_base\x18) \x01(\rR\rplacementBase\x12&\n" +
 	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\x125\n" +
 	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\x12'\n" +
-	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\"~\n" +
+	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\x120\n" +
+	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
