@@ -116,10 +116,17 @@ func revokeCredential(ctx context.Context, run *operatorRun) error {
 	}
 	// A token starts with its access key, and its secret must not reach an error message.
 	accessKey, _, _ := strings.Cut(strings.TrimSpace(run.arguments[0]), ".")
-	index := slices.IndexFunc(directory.Credentials, func(credential *wire.Credential) bool { return strings.EqualFold(credential.AccessKey, accessKey) })
+	knownKeys := slices.Clone(directory.RevokedAccessKeys)
+	for _, credential := range directory.Credentials {
+		knownKeys = append(knownKeys, credential.AccessKey)
+	}
+	index := slices.IndexFunc(knownKeys, func(known string) bool { return strings.EqualFold(known, accessKey) })
 	if index < 0 {
 		return link.Errorf(link.CodeNotFound, "no credential has access key %q; see holdfast credentials list", accessKey)
 	}
-	accessKey = directory.Credentials[index].AccessKey
-	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RemoveAccessKey: accessKey}, "access_key", accessKey)
+	accessKey = knownKeys[index]
+	if err := run.RevokeCredential(ctx, accessKey); err != nil {
+		return err
+	}
+	return cliutil.PrintResult(run.command, map[string]string{"access_key": accessKey}, "revoked "+accessKey+"\n")
 }

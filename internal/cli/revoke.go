@@ -56,16 +56,34 @@ func (f *revokeFlags) revokePeer(ctx context.Context, run *operatorRun) error {
 	if err != nil {
 		return err
 	}
-	if !f.isConfirmed {
-		fileCount, err := run.CountDependentFiles(ctx, []uint64{id})
-		if err != nil {
-			return fmt.Errorf("%w; %s", err, confirmAdvice)
+	request := &wire.UpdateDirectoryRequest{RevokePeerId: id}
+	for {
+		if !f.isConfirmed {
+			if request.ExpectedVersion, err = checkExpulsion(ctx, run, id); err != nil {
+				return err
+			}
 		}
-		if fileCount > 0 {
-			return link.Errorf(link.CodeConflict, "%d files on peer %016x have no other reachable copy; %s", fileCount, id, confirmAdvice)
+		if err := commitRevocation(ctx, run, request, "peer_id", formatID(id)); link.GetCode(err) != link.CodeAborted {
+			return err
 		}
 	}
-	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokePeerId: id}, "peer_id", formatID(id))
+}
+
+// checkExpulsion returns the version of the directory at which expelling a peer makes no file unreachable. Another
+// expulsion changes that version.
+func checkExpulsion(ctx context.Context, run *operatorRun, peerID uint64) (version uint64, err error) {
+	directory, err := run.GetCurrentDirectory(ctx)
+	if err != nil || slices.Contains(directory.RevokedPeerIds, peerID) {
+		return directory.GetVersion(), err
+	}
+	fileCount, err := run.CountDependentFiles(ctx, []uint64{peerID})
+	if err != nil {
+		return 0, fmt.Errorf("%w; %s", err, confirmAdvice)
+	}
+	if fileCount > 0 {
+		return 0, link.Errorf(link.CodeConflict, "%d files on peer %016x have no other reachable copy; %s", fileCount, peerID, confirmAdvice)
+	}
+	return directory.Version, nil
 }
 
 func (f *revokeFlags) revokeInvitation(ctx context.Context, run *operatorRun) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,27 @@ const (
 	cacheVersion    = 1
 	cacheHeaderSize = 12
 )
+
+// updateCache waits for the disk only for cacheWaitTimeout, so that a stalled one delays no revocation for longer. The
+// writes keep their order. The caller holds watchMutex.
+func (c *Client) updateCache(directory *wire.Directory) {
+	const cacheWaitTimeout = time.Second
+	previous, done := c.cacheWrite, make(chan struct{})
+	c.cacheWrite = done
+	c.waitGroup.Go(func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		if err := saveCache(c.options.CachePath, directory); err != nil {
+			c.options.Logger.Warn("cannot cache the directory", "error", err)
+		}
+	})
+	select {
+	case <-done:
+	case <-time.After(cacheWaitTimeout):
+	}
+}
 
 func saveCache(path string, directory *wire.Directory) error {
 	body, err := proto.Marshal(directory)

@@ -57,6 +57,8 @@ type Client struct {
 	// watchMutex guards watchers and serializes the adoption of directories.
 	watchMutex sync.Mutex
 	watchers   map[string]*watcher
+	// cacheWrite is closed when the latest write of the cache has ended. It is nil before the first.
+	cacheWrite chan struct{}
 
 	memberMutex sync.Mutex
 	members     map[string]*member

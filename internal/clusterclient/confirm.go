@@ -24,11 +24,15 @@ func (c *Client) GetConfirmedDirectory() *wire.Directory { return c.confirmedDir
 // keepConfirmed confirms the first directory, and that of each later epoch: the cache and the watched coordinators may
 // all have old disks. Later versions of a confirmed epoch need no confirmation.
 func (c *Client) keepConfirmed() {
+	outageTicker := time.NewTicker(outageInterval)
+	defer outageTicker.Stop()
 	for c.ctx.Err() == nil {
 		if c.GetDirectory().GetEpoch() == c.GetConfirmedDirectory().GetEpoch() {
 			select {
 			case <-c.ctx.Done():
 			case <-c.epochChanges:
+			case <-outageTicker.C:
+				c.adoptFromGateways()
 			case <-c.mismatchHints:
 				c.reconcileDirectory()
 			}
@@ -46,10 +50,15 @@ func (c *Client) confirmByQuorum() bool {
 // confirmByServers takes the newest directory of the servers that are confirmed themselves. A server whose directory is
 // older than this client's has missed changes, and confirms nothing.
 func (c *Client) confirmByServers() bool {
+	own := c.GetDirectory()
+	newest := c.findNewestDirectory(own, slices.Concat(own.GatewayAddresses, own.ListCoordinators()))
+	return newest != own && c.confirmDirectory(newest)
+}
+
+// findNewestDirectory returns own unless one of the servers has a confirmed directory of its epoch that is as new.
+func (c *Client) findNewestDirectory(own *wire.Directory, addresses []string) *wire.Directory {
 	ctx, cancel := context.WithTimeout(c.ctx, serverQueryTimeout)
 	defer cancel()
-	own := c.GetDirectory()
-	addresses := slices.Concat(own.GatewayAddresses, own.ListCoordinators())
 	answers := make([]*wire.Directory, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
@@ -66,7 +75,7 @@ func (c *Client) confirmByServers() bool {
 			newest = answer
 		}
 	}
-	return newest != own && c.confirmDirectory(newest)
+	return newest
 }
 
 // confirmDirectory reports whether directory, which is known to be current, confirms the epoch that the client follows.

@@ -102,9 +102,7 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 
 func (c *Client) adoptDirectory(directory *wire.Directory) {
 	if c.options.CachePath != "" {
-		if err := saveCache(c.options.CachePath, directory); err != nil {
-			c.options.Logger.Warn("cannot cache the directory", "error", err)
-		}
+		c.updateCache(directory)
 	}
 	c.publishDirectory(directory)
 }

@@ -10,8 +10,12 @@ import (
 )
 
 // UpdateDirectory commits a change, which may be empty, through the root group's leader, and returns the current
-// directory. The change names the version that it applies to, so a delayed duplicate cannot undo a later change.
+// directory. The change names the version that it applies to, so a delayed duplicate cannot undo a later change. A
+// change that has an ExpectedVersion fails with CodeAborted if the directory has another.
 func UpdateDirectory(ctx context.Context, leader link.Caller, change *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
+	if change.GetExpectedVersion() != 0 {
+		return wire.UpdateDirectory.Call(ctx, leader, change)
+	}
 	for {
 		current, err := wire.UpdateDirectory.Call(ctx, leader, &wire.UpdateDirectoryRequest{})
 		if err != nil || proto.Size(change) == 0 {

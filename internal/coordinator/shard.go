@@ -29,7 +29,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.AcknowledgeFile, (*shardleader.Leader).AcknowledgeFile)
 	handleOnLeader(c, mux, wire.ListCopies, listCopies)
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
-	handleOnLeader(c, mux, wire.GetNames, (*shardleader.Leader).GetNames)
+	handleOnLeader(c, mux, wire.GetNames, c.getNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
 	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
@@ -39,6 +39,15 @@ func listCopies(leader *shardleader.Leader, ctx context.Context, request *wire.L
 	response, err := leader.ListCopies(ctx, request)
 	if err == nil && !response.Found {
 		err = leader.ConfirmFileAbsence(request.FileId)
+	}
+	return response, err
+}
+
+// getNames adds the directory's version to a leader's response.
+func (c *coordinator) getNames(leader *shardleader.Leader, ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
+	response, err := leader.GetNames(ctx, request)
+	if _, root := c.getRoot(); err == nil {
+		response.DirectoryVersion = root.Directory.GetVersion()
 	}
 	return response, err
 }

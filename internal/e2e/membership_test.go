@@ -251,7 +251,8 @@ func TestCredentialsGatewaysAndRevocations(t *testing.T) {
 	}
 	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "credentials", "revoke", manifest.S3.AccessKey)
 	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
-	cluster.runOperatorCommand(cliutil.ExitNotFound, nil, "credentials", "revoke", created.AccessKey)
+	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
+	cluster.runOperatorCommand(cliutil.ExitNotFound, nil, "credentials", "revoke", "HFUNKNOWN")
 	cluster.waitUntil(func() error {
 		if _, err := reader.Stat(t.Context(), file.hash); !errors.Is(err, client.ErrDenied) {
 			return errors.Join(errors.New("the revoked credential is not denied"), err)

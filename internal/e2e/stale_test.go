@@ -74,7 +74,7 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 	c.forNodes(c.KillNode, "gateway-0")
 	c.require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
 	c.runOperatorCommand(cliutil.ExitSuccess, &current, "credentials", "create", "current")
-	c.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.AccessKey)
+	c.runOperatorCommand(cliutil.ExitUnavailable, nil, "credentials", "revoke", revoked.AccessKey)
 	c.waitUntil(func() error {
 		if c.fetchStatusCode(c.Manifest().Gateways[1]+"/metrics", revoked.Token) != http.StatusUnauthorized {
 			return errors.New("gateway-1 accepts the revoked token")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -36,7 +38,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	defer cancel()
 	for {
 		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
-		if errors.Is(err, ErrDeletePending) {
+		if errors.Is(err, ErrDeletePending) || errors.Is(err, auth.ErrInvalidCredential) {
 			return false, err
 		}
 		switch link.GetCode(err) {
@@ -87,15 +89,16 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 // sendDelete fences a delete by hash as package changeguard describes. request has the version from an earlier lookup.
 func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
 	var deadline changeguard.Deadline
+	var directoryVersion uint64
 	if directory := s.gateway.cluster.GetDirectory(); directory.HasCatalogVersion(wire.CatalogVersion3) {
 		clock, err := wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})
 		if err != nil {
 			return nil, err
 		}
-		deadline = changeguard.NewDeadline(clock.LeaderTime)
+		deadline, directoryVersion = changeguard.NewDeadline(clock.LeaderTime), clock.DirectoryVersion
 		request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, directory, "delete_file", request.FileId)
 	}
-	if err := changeguard.CheckClient(ctx); err != nil {
+	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, directoryVersion), changeguard.CheckClient(ctx)); err != nil {
 		return nil, err
 	}
 	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), request)

@@ -161,6 +161,9 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	}
 	if len(reference) == 0 {
 		request.RequestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
+			return false, err
+		}
 	}
 	if err := changeguard.CheckClient(ctx); err != nil {
 		return false, err

@@ -25,9 +25,10 @@ type readResult struct {
 	// cursor is nil if the value must not be cached.
 	cursor *wire.NameCursor
 	// mayLackNames means that an empty value proves nothing.
-	mayLackNames bool
-	leaderTime   *wire.LeaderTime
-	err          error
+	mayLackNames     bool
+	leaderTime       *wire.LeaderTime
+	directoryVersion uint64
+	err              error
 }
 
 // readRecord decodes the current value of key into record, and reports whether the key exists.
@@ -61,7 +62,10 @@ func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
 	}
 	for index := range results {
 		if results[index].err = err; err == nil {
-			results[index] = readResult{value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames, leaderTime: response.LeaderTime}
+			results[index] = readResult{
+				value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames,
+				leaderTime: response.LeaderTime, directoryVersion: response.DirectoryVersion,
+			}
 		}
 	}
 	return results

@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,16 +34,25 @@ func (s *Store) getDirectory() *wire.Directory {
 	return directory
 }
 
-// readFence takes the first two steps of package changeguard for a command to s.
-func (s *shard) readFence(ctx context.Context) (sequence uint64, deadline changeguard.Deadline, err error) {
-	log, result := &wire.ChangeLog{}, s.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
+// readFence takes the first two steps of package changeguard for a command to shard.
+func (s *Store) readFence(ctx context.Context, shard *shard) (sequence uint64, deadline changeguard.Deadline, err error) {
+	log, result := &wire.ChangeLog{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
 	if _, err := result.decodeInto(log); err != nil {
 		return 0, deadline, err
 	}
-	if err := changeguard.CheckClient(ctx); err != nil {
-		return 0, deadline, fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+	return log.Sequence, changeguard.NewDeadline(result.leaderTime), s.checkRequest(ctx, result.directoryVersion)
+}
+
+// checkRequest fails unless the request's client still waits, and its credential is valid at directoryVersion or later.
+func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error {
+	err := changeguard.CheckCredential(ctx, s.getDirectory, directoryVersion)
+	if err == nil {
+		err = changeguard.CheckClient(ctx)
 	}
-	return log.Sequence, changeguard.NewDeadline(result.leaderTime), nil
+	if err != nil && !errors.Is(err, auth.ErrInvalidCredential) {
+		err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+	}
+	return err
 }
 
 // sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
@@ -51,13 +61,13 @@ func (s *Store) sendFenced(ctx context.Context, shard *shard,
 	send func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
 ) (*wire.NameResult, error) {
 	if !s.hasCatalogVersion3() {
-		if err := changeguard.CheckClient(ctx); err != nil {
-			return nil, fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+		if err := s.checkRequest(ctx, 0); err != nil {
+			return nil, err
 		}
 		return send(nil, nil)
 	}
 	for startedAt := time.Now(); ; {
-		sequence, deadline, err := shard.readFence(ctx)
+		sequence, deadline, err := s.readFence(ctx, shard)
 		if err != nil {
 			return nil, err
 		}

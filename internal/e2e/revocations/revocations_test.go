@@ -1,0 +1,129 @@
+//go:build unix
+
+package revocations
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+type credential struct {
+	Token     string `json:"token"`
+	AccessKey string `json:"access_key"`
+}
+
+func startCluster(t *testing.T, gatewayCount int) *clustertest.Cluster {
+	return clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.Peers = gatewayCount, localcluster.GeneratePeers(3)
+	})
+}
+
+// createCredential returns once the last gateway accepts the credential.
+func createCredential(c *clustertest.Cluster) (created credential) {
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &created, "credentials", "create", "curator")
+	waitForStatus(c, created, http.StatusOK)
+	return created
+}
+
+func waitForStatus(c *clustertest.Cluster, used credential, expected int) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(c.Options.GatewayCount-1, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+used.Token)
+		if err == nil && response.StatusCode != expected {
+			err = fmt.Errorf("the token gets status %d; expected %d", response.StatusCode, expected)
+		}
+		return err
+	})
+}
+
+func TestPutThatBeganBeforeRevocationDoesNotCommit(t *testing.T) {
+	const path = "/v1/buckets/family/objects/photo"
+	c := startCluster(t, 1)
+	curator := createCredential(c)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/family", nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, path, []byte("original"))
+	// The gateway asks for the body once it has authenticated the request.
+	reader, writer := io.Pipe()
+	isAuthenticated, statuses := make(chan struct{}), make(chan int, 1)
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { close(isAuthenticated) }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, c.Manifest().Gateways[0]+path, reader)
+	c.Require(err)
+	request.Header = http.Header{"Authorization": {"Bearer " + curator.Token}, "Expect": {"100-continue"}}
+	go func() {
+		defer close(statuses)
+		if response, err := (&http.Transport{ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}).RoundTrip(request); err == nil {
+			statuses <- response.StatusCode
+			_ = response.Body.Close()
+		}
+	}()
+	select {
+	case <-isAuthenticated:
+	case status := <-statuses:
+		t.Fatalf("the put ended with status %d before its body", status)
+	}
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
+	_, err = io.WriteString(writer, "replacement")
+	c.Require(errors.Join(err, writer.Close()))
+	if status := <-statuses; status != http.StatusUnauthorized {
+		t.Errorf("the put has status %d; expected 401", status)
+	}
+	if body := c.RequireStatus(http.StatusOK, http.MethodGet, path, nil).Body; string(body) != "original" {
+		t.Errorf("the object is %q; expected the original", body)
+	}
+}
+
+func TestRevocationIsPendingUntilEveryGatewayHasIt(t *testing.T) {
+	c := startCluster(t, 2)
+	curator, gateway := createCredential(c), c.ListNodes(localcluster.RoleGateway)[1]
+	c.ApplyToNodes(c.KillNode, gateway)
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "credentials", "revoke", curator.AccessKey)
+	c.ApplyToNodes(c.StartNode, gateway)
+	waitForStatus(c, curator, http.StatusUnauthorized)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
+}
+
+func TestConcurrentExpulsionsKeepLastHolder(t *testing.T) {
+	c := startCluster(t, 1)
+	file := c.Upload(clustertest.MakeContent(1000))
+	holders := c.WaitForHolders(file, "online", 3)
+	exitCodes := make([]cliutil.ExitCode, len(holders))
+	var commands sync.WaitGroup
+	for index, holder := range holders {
+		commands.Go(func() {
+			exitCodes[index] = c.RunCommand("revoke", "peer", holder, "--cluster-file", c.Manifest().ClusterFile).ExitCode
+		})
+	}
+	commands.Wait()
+	if slices.Sort(exitCodes); !slices.Equal(exitCodes, []cliutil.ExitCode{cliutil.ExitSuccess, cliutil.ExitSuccess, cliutil.ExitConflict}) {
+		t.Errorf("the exit codes are %v; expected two successes and a conflict", exitCodes)
+	}
+}
+
+// Nothing that runs can tell the gateway whether its disk lacks a revocation.
+func TestRestartedGatewayServesFileWithoutCoordinators(t *testing.T) {
+	c := startCluster(t, 1)
+	file := c.Upload(clustertest.MakeContent(1000))
+	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), c.ListNodes(localcluster.RoleGateway))...)
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleGateway)...)
+	c.WaitUntil(func() error { _, err := c.SendRequest(0, http.MethodGet, "/healthz", nil); return err })
+	symptom := clustertest.Poll(10*time.Second, func() error { return c.CheckRead(file) })
+	if symptom != nil && !strings.Contains(symptom.Error(), "has not confirmed the cluster's credentials") {
+		t.Fatal(symptom)
+	}
+	testutil.ExpectFailure(t, "a gateway that restarts while no other server runs accepts no credential", symptom)
+}
