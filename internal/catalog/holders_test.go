@@ -48,3 +48,21 @@ func TestRejoinTakesSlots(t *testing.T) {
 		shard.close()
 	}
 }
+
+// Otherwise the holder would keep an empty slot, which blocks uploads while it is offline.
+func TestSlotThatCountsDeletedCopyEndsWithItsRemoval(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.upload(makeFileID(1), 1, "")
+	requireSuccess(t, shard.execute(&catalogpb.RemoveReference{FileId: makeFileID(1)}).Err)
+	requireSuccess(t, shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: 1, OfflinePeerIds: []uint64{3}}).Err)
+	volume := shard.GetVolume(1)
+	if !volume.ListSlots(volume.FindPeer(3)).Contains(2) {
+		t.Fatalf("the offline holder is %+v; expected a slot of generation 2, which counts its copy of generation 1", volume.FindPeer(3))
+	}
+	update := &catalogpb.CopyUpdate{VolumeId: 1, PeerId: 3, Placement: volume.FindPeer(3).Placement, Removed: []byte(volume.FindPeer(3).Unremoved)}
+	requireSuccess(t, shard.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{update}}).Err)
+	if volume = shard.GetVolume(1); volume.ListSlots(volume.FindPeer(3)).Contains(2) {
+		t.Errorf("after its removals the holder is %+v; expected no slot of generation 2", volume.FindPeer(3))
+	}
+}
