@@ -36,6 +36,9 @@ the copies that a peer found damaged in `Corrupt`, so that releases and eviction
 The first version of the fix passed every script, and still lost the file when the suspended peer was resumed instead of restarted: the order was
 waiting in its socket buffer. An order now carries a token that the peer issued just before the guard's last check, and the peer refuses one that is over 20 s old.
 
+A second tester found that `peer leave` stalled after an interrupted verification: the evidence for one half of a volume expired while the guard read the other, and the limit on
+repeated reads then applied. A read that completes the evidence now renews all of it, and the limit applies only after two failed orders (`TestReleaseEndsAfterInterruptedVerification`).
+
 **Rejected.** A read-back for every slot, without asking the holder: a wiped disk would cost its whole size in uplink, and a file that is lost
 everywhere would keep all its holders from leaving.
 

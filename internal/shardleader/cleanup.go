@@ -225,8 +225,9 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 	}
 	key := makeHolderKey(volume, holder)
 	verdict, err := l.guardRemoval(ctx, key, evicted)
-	if err == nil {
-		err = l.sendRemoval(ctx, volume, holder, evicted.Subtract(verdict.needed), &verdict)
+	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
+		err = l.sendRemoval(ctx, volume, holder, permitted, &verdict)
+		l.maintenance.evidence.noteOrderResult(key, err)
 	}
 	if err == nil && !verdict.needed.IsEmpty() {
 		return newNeededBytesError(key, verdict.needed)

@@ -73,13 +73,13 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	defer cancel()
 	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
 	_, err = wire.DropVolume.Call(orderContext, l.Network.Route(holder.PeerID), request)
+	l.maintenance.evidence.noteOrderResult(key, err)
 	if code := link.GetCode(err); code == link.CodeConflict || code == link.CodeFenced {
 		return l.revokeDrop(ctx, volume, holder)
 	}
 	if err != nil {
 		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
 	}
-	l.maintenance.evidence.deleteEntry(key)
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 

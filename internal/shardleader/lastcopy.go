@@ -42,8 +42,8 @@ type removalEvidence struct {
 	copies []remainingCopies
 	// releaseTime is when a release last found floor verified copies in three groups, or zero once an order has used that.
 	releaseTime time.Time
-	// readCount counts the guard's own verifications. The next one waits for nextReadTime.
-	readCount              int
+	// failedOrderCount counts the orders since the last that succeeded. After two, each verification delays the next until nextReadTime.
+	failedOrderCount       int
 	nextReadTime, editTime time.Time
 }
 
@@ -68,10 +68,13 @@ func (t *evidenceTable) editEntry(key holderKey, edit func(*removalEvidence)) {
 	edit(entry)
 }
 
-func (t *evidenceTable) deleteEntry(key holderKey) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.entries, key)
+// noteOrderResult follows each order that has passed the guard.
+func (t *evidenceTable) noteOrderResult(key holderKey, err error) {
+	t.editEntry(key, func(entry *removalEvidence) {
+		if entry.failedOrderCount++; err == nil {
+			entry.failedOrderCount, entry.nextReadTime = 0, time.Time{}
+		}
+	})
 }
 
 // deleteUnusedEntries keeps those of orders that are still being repeated.
@@ -197,9 +200,12 @@ func (l *Leader) fetchDamagedCopies(ctx context.Context, key holderKey) (seqset.
 
 // verifyRemainingCopies reads one complete copy of each of files back from the holders other than key, and notes those that pass.
 func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
-	var isDelayed bool
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { isDelayed = time.Now().Before(entry.nextReadTime) })
-	if files.IsEmpty() || isDelayed {
+	var initial removalEvidence
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) {
+		initial = *entry
+		initial.copies = slices.Clone(entry.copies)
+	})
+	if files.IsEmpty() || time.Now().Before(initial.nextReadTime) {
 		return
 	}
 	verified, readBytes := map[uint64]seqset.Set{}, int64(0)
@@ -223,7 +229,15 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 		l.noteRemainingCopies(key, peerID, copies)
 	}
 	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) {
-		if entry.readCount++; entry.readCount > 1 && files.IsEmpty() {
+		if !files.IsEmpty() {
+			return
+		}
+		// This verification completes the earlier ones, which must not have expired during it.
+		for _, copies := range initial.copies {
+			copies.time = time.Now()
+			entry.copies = append(entry.copies, copies)
+		}
+		if entry.failedOrderCount > 1 {
 			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
 		}
 	})

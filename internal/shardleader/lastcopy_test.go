@@ -317,3 +317,46 @@ func TestOrderThatWaitedAtSuspendedPeerKeepsLastCopy(t *testing.T) {
 		})
 	}
 }
+
+// Each half of the volume takes longer than evidenceLifetime to read.
+func TestReleaseEndsAfterInterruptedVerification(t *testing.T) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+		const fileSize, readTime = maxBatchBytes, 4 * evidenceLifetime / 3
+		s.settings.MaxVolumeBytes = 1 << 30
+		s.uploadFiles(1, 1<<30) // Volumes grow with the stored bytes.
+		time.Sleep(time.Second)
+		files := s.uploadFiles(2, fileSize)
+		if files[0].volumeID != files[1].volumeID {
+			s.t.Fatal("the files are in different volumes")
+		}
+		s.editPeers(func(peer *mockPeer) { peer.uplink = fileSize / int64(readTime/time.Second) }, 2, 3, 4)
+		s.setLeaving(true, 1)
+		time.Sleep(readTime + 5*time.Second)
+		s.setOnline(false, 2, 3, 4)
+		time.Sleep(readTime)
+		s.setOnline(true, 2, 3, 4)
+		s.waitForCondition("the holder is dropped", 3*readTime, func() bool { return s.getHolder(files[0], 1) == nil })
+	})
+}
+
+func TestHolderThatFailsOrdersCausesFewReads(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		const fileSize = 256 << 20
+		file := s.uploadFiles(1, fileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.setOnline(false, holders[0])
+		time.Sleep(4 * policyDay)
+		s.withLock(func() {
+			s.onRemove = func(*mockPeer) error { return link.Errorf(link.CodeInternal, "the disk is read-only") }
+		})
+		s.setOnline(true, holders[0])
+		time.Sleep(time.Minute)
+		s.withLock(func() { s.verifiedBytes = 0 })
+		time.Sleep(20 * time.Minute)
+		s.withLock(func() {
+			if readCount := s.verifiedBytes / fileSize; readCount > 6 {
+				s.t.Errorf("the file was read %d times in 20 minutes; expected at most twice for each of 3 holders", readCount)
+			}
+		})
+	})
+}
