@@ -11,8 +11,9 @@ demo: build
 	bin/holdfast-lab demo
 
 # For example: make test TEST_FLAGS='-race -run Range'
+# Go's cache of results does not know that the cluster tests build the program, so -count turns it off.
 test:
-	$(GO) test -timeout 10m $(TEST_FLAGS) ./...
+	$(GO) test -count 1 -timeout 10m $(TEST_FLAGS) ./...
 
 # The race detector slows the random fault simulation, so that runs fewer seeds here.
 test-race:
