@@ -26,7 +26,7 @@ withhold a position or repeat an old one, but cannot invent one. Every term read
 | --- | --- |
 | A majority of the voters, whose processes kept running since they had a confirmed history | Every commit since is on one of them. This is an ordinary election, which needs no gateway. Replicas that `init` or `restore` created in this process count. |
 | Every registered gateway | Each acknowledged change is in the position of the gateway that acknowledged it. |
-| Half of the gateways, with a position, and 30 s more | Every gateway in contact learns each position within a second. A dead one must not block for good. |
+| Half of the gateways, and 30 s more ([with or without a position](bug-dead-gateway-blocks-confirmation.md)) | Every gateway in contact learns each position within a second. A dead one must not block for good. |
 
 If no reporting gateway has kept running, the last two also need half of the eight peers, or one of the 32 and 30 s more.
 A report that shows a rollback counts only once that is on record, so the rules for a recorded rollback apply from then on.

@@ -14,7 +14,7 @@ const (
 	// A later one waits for minConfirmationWait, in which the peers that have just connected are asked.
 	witnessReportTimeout = 2 * time.Second
 	minConfirmationWait  = 3 * unconfirmedRoundInterval
-	// absentWitnessTimeout is how long the other gateways are awaited once half have reported a position, and the other
+	// absentWitnessTimeout is how long the other gateways are awaited once half have reported, and the other
 	// peers once one has answered.
 	absentWitnessTimeout = 30 * time.Second
 )
@@ -32,10 +32,12 @@ type witnessTable struct {
 	hasPosition map[string]bool
 	// anonymousIDs are the reporting gateways of earlier releases, which send no address.
 	anonymousIDs map[uint64]bool
-	// quorumTime is when half of the gateways had reported a position, or zero.
+	// quorumTime is when half of the gateways had reported, or zero.
 	quorumTime        time.Time
 	hasEnoughGateways bool
-	// awaitsPeers is true while every report came from a gateway's disk, which may be as old as the coordinators'.
+	// hasRunningGateway is false while every report came from a gateway's disk, which may be as old as the coordinators'.
+	hasRunningGateway bool
+	// awaitsPeers is true until enough peers' positions are checked.
 	awaitsPeers bool
 }
 
@@ -69,7 +71,7 @@ func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64)
 	addresses := t.listGateways()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.awaitsPeers = t.awaitsPeers && !report.GetIsConfirmed()
+	t.hasRunningGateway = t.hasRunningGateway || report.GetIsConfirmed()
 	if report == nil {
 		t.anonymousIDs[gatewayID] = true
 	} else if _, hasReported := t.hasPosition[report.GatewayAddress]; !hasReported {
@@ -84,11 +86,13 @@ func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64)
 			}
 		}
 	}
-	if t.quorumTime.IsZero() && 2*positionCount >= len(addresses) {
+	if t.quorumTime.IsZero() && 2*reportCount >= len(addresses) {
 		t.quorumTime = time.Now()
 	}
 	t.hasEnoughGateways = reportCount >= len(addresses) || !t.quorumTime.IsZero() && time.Since(t.quorumTime) >= absentWitnessTimeout
-	if t.hasEnoughGateways && !t.awaitsPeers {
+	// The peers substitute for the gateways that are absent or, after an upgrade or on an empty disk, have no position.
+	hasEnoughPositions := reportCount >= len(addresses) || 2*positionCount >= len(addresses)
+	if t.hasEnoughGateways && (!t.awaitsPeers || t.hasRunningGateway && hasEnoughPositions) {
 		t.confirm()
 	}
 }
@@ -120,7 +124,7 @@ func (t *witnessTable) requireConfirmation() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.hasEnoughGateways {
-		return link.Errorf(link.CodeUnavailable, "every server restarted, and too few peers have confirmed that the catalog lost nothing; wait for them to connect")
+		return link.Errorf(link.CodeUnavailable, "the servers restarted, and too few peers have confirmed that the catalog lost nothing; wait for them to connect")
 	}
 	return link.Errorf(link.CodeUnavailable,
 		"the coordinators restarted, and %d of %d gateways have confirmed that the catalog lost nothing; start the others, or remove them with holdfast gateways remove",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -150,7 +151,9 @@ func TestSufficientWitnesses(t *testing.T) {
 		"half":                     {withPosition: []string{"a", "b"}, confirmsAtLast: true},
 		"one that restarts":        {withPosition: []string{"a", "a", "a", "a"}},
 		"unregistered ones":        {withPosition: []string{"a", "x", "y", "z"}},
-		"ones with empty disks":    {withPosition: []string{"a"}, withoutPosition: []string{"b", "c"}},
+		"ones with empty disks":    {withPosition: []string{"a"}, withoutPosition: []string{"b", "c"}, confirmsAtLast: true},
+		"just upgraded ones":       {withoutPosition: []string{"a", "b"}, confirmsAtLast: true},
+		"one with an empty disk":   {withoutPosition: []string{"a"}},
 		"ones of earlier releases": {withPosition: []string{"a", "b"}, anonymousCount: 2, confirmsAtOnce: true, confirmsAtLast: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -181,4 +184,22 @@ func TestSufficientWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateway that kept running may have been cut off from the lost history, of which the others know nothing.
+func TestGatewaysWithoutPositionsAwaitPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newWitnessTable(func() []string { return []string{"a", "b", "c"} }, true)
+		for range 2 {
+			table.countReport(&wire.WitnessReport{GatewayAddress: "a", Position: &wire.HistoryPosition{}, IsConfirmed: true}, 0)
+			table.countReport(&wire.WitnessReport{GatewayAddress: "b"}, 0)
+			time.Sleep(absentWitnessTimeout)
+		}
+		if table.isConfirmed() {
+			t.Error("the history is confirmed by 1 position of 3 gateways; expected a wait for the peers")
+		}
+		if table.countPeerReports(); !table.isConfirmed() {
+			t.Error("the history is unconfirmed after the timeout and the peers' reports; expected it to be confirmed")
+		}
+	})
 }
