@@ -195,16 +195,22 @@ func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
+// ensureBucket lists the buckets, because checkBucket fails for an absent one while the catalog may have lost names.
 func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
-	err := r.checkBucket(ctx, bucket)
-	if errors.Is(err, client.ErrNotFound) {
-		if r.options.IsDryRun {
+	buckets, err := r.archive.ListBuckets(ctx)
+	if err != nil || slices.ContainsFunc(buckets, func(other client.Bucket) bool { return other.Name == bucket }) {
+		return err
+	}
+	if r.options.IsDryRun {
+		// An invalid name, or one that the credential may not use, is not listed either.
+		if err = r.checkBucket(ctx, bucket); errors.Is(err, client.ErrNotFound) {
 			r.command.PrintErr(formatPlannedChange("bucket "+bucket, "created"))
 			return nil
 		}
-		if err = r.archive.CreateBucket(ctx, bucket); err == nil && !r.options.IsQuiet {
-			fmt.Fprintf(r.command.ErrOrStderr(), "created bucket %s\n", bucket)
-		}
+		return err
+	}
+	if err = r.archive.CreateBucket(ctx, bucket); err == nil && !r.options.IsQuiet {
+		fmt.Fprintf(r.command.ErrOrStderr(), "created bucket %s\n", bucket)
 	}
 	return err
 }

@@ -97,9 +97,15 @@ func ExceedsItsSize(file *client.LocalFile) bool {
 
 // UploadFile stores one regular file under a name. modTime is zero if the content has none.
 func (b *Batch) UploadFile(ctx context.Context, file *client.LocalFile, modTime time.Time, name client.Name) (object client.Object, isUnchanged bool, err error) {
-	stored, err := b.archive.StatObject(ctx, name)
+	// StatObject fails for an absent name while the catalog may have lost names. A listing does not, and the gateway
+	// checks again that the upload replaces nothing.
+	page, err := b.archive.ListPage(ctx, name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return object, false, err
+	}
+	var stored client.Object
+	if len(page.Objects) > 0 && page.Objects[0].Key == name.Key {
+		stored = page.Objects[0]
 	}
 	isUnchanged, err = b.RunOne(ctx, Task{file.Info.Name(), file.Info.Size(), func(ctx context.Context, onProgress func(int64)) (isUnchanged bool, err error) {
 		object, isUnchanged, err = b.uploadFile(ctx, file, modTime, name, stored, onProgress)
