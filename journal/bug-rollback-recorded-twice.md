@@ -11,4 +11,7 @@ buckets again, and forgot the deletes since the first, so that `recover` brought
 
 **Test.** `TestLateWitnessOfRecordedRollbackUndoesNoDelete` in `internal/catalog`.
 
-**Limit.** The position with which a gateway renews its lease has no base. So one that was cut off without a restart, or is of an earlier release, can still cause the repetition.
+The position with which a gateway renews its lease has the bases too, which covers one that was cut off without a restart, or is of an earlier release
+(`TestLateLeasePositionRepeatsNoRollback` in `internal/shardleader`).
+
+**Limit.** A position that a leader of an earlier release issued has no base, and can still cause the repetition.

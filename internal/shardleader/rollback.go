@@ -155,7 +155,14 @@ func (h *historyMonitor) checkWatchPosition(ctx context.Context, request *wire.W
 	if err := proto.Unmarshal(request.HistoryPosition, position); err != nil {
 		return link.Errorf(link.CodeInvalid, "history_position: %v", err)
 	}
-	isChecked, err := h.checkPosition(position)
+	bases, err := wire.DecodeWitnessReport(request.HistoryPosition)
+	if err != nil {
+		return err
+	}
+	isChecked, err := h.checkPosition(&wire.HistoryPosition{
+		Epoch: position.Epoch, TermId: position.TermId, ChangeCount: position.ChangeCount,
+		GenerationBase: bases.GetPosition().GetGenerationBase(), PlacementBase: bases.GetPosition().GetPlacementBase(),
+	})
 	if isChecked && ctx.Value(witnessKey{}) == nil {
 		h.witnesses.countReport(nil, request.GatewayId)
 	}
@@ -174,14 +181,17 @@ func (l *Leader) GetPosition() *wire.HistoryPosition {
 	}
 }
 
-// encodePosition returns GetPosition without the bases, which a leader of an earlier release would copy into a command.
+// encodePosition returns GetPosition for a lease. A leader of an earlier release would copy it into a command, so the
+// bases are in an appended report, which no command applies.
 func (h *historyMonitor) encodePosition() []byte {
 	position := h.GetPosition()
 	if position == nil {
 		return nil
 	}
+	bases := &wire.HistoryPosition{GenerationBase: position.GenerationBase, PlacementBase: position.PlacementBase}
 	position.GenerationBase, position.PlacementBase = 0, 0
 	encoded, _ := proto.Marshal(position) // A message of integers always has an encoding.
+	encoded, _ = wire.AppendWitnessReport(encoded, &wire.WitnessReport{Position: bases})
 	return encoded
 }
 

@@ -3,10 +3,15 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -200,6 +205,44 @@ func TestGatewaysWithoutPositionsAwaitPeers(t *testing.T) {
 		}
 		if table.countPeerReports(); !table.isConfirmed() {
 			t.Error("the history is unconfirmed after the timeout and the peers' reports; expected it to be confirmed")
+		}
+	})
+}
+
+// A gateway that was cut off, or is of an earlier release, returns with the position of its last lease.
+func TestLateLeasePositionRepeatsNoRollback(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3}, func(s *simulation) {
+		s.uploadFiles(1, smallFileSize)
+		// The simulation's clock is before the origin of the bases.
+		_, err := catalog.Propose(s.t.Context(), s.group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_History{History: &wire.HistoryCommand{
+			TimeMs: time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: s.leader.Load().history.termID},
+		}}})
+		s.require(err)
+		renewLease := func(position []byte) []byte {
+			response, err := s.leader.Load().WatchDeletes(s.t.Context(), &wire.WatchDeletesRequest{GatewayId: 1, Immediate: true, HistoryPosition: position})
+			s.require(err)
+			return response.HistoryPosition
+		}
+		// A leader of an earlier release copies this into a command.
+		earlier := &wire.HistoryPosition{}
+		s.require(proto.Unmarshal(renewLease(nil), earlier))
+		if earlier.TermId == 0 || earlier.GenerationBase != 0 || earlier.PlacementBase != 0 {
+			s.t.Errorf("the lease has the position {%v}; expected a term, and no bases in the fields that a command applies", earlier)
+		}
+
+		// Both terms had a change that the shard has lost. An appended field replaces the earlier one.
+		leasePosition, err := proto.MarshalOptions{}.MarshalAppend(renewLease(nil), &wire.HistoryPosition{ChangeCount: math.MaxUint32})
+		s.require(err)
+		s.restartUnconfirmed()
+		s.uploadFiles(1, smallFileSize)
+		lost := s.restartUnconfirmed()
+		lost.ChangeCount = math.MaxUint32
+		time.Sleep(2 * sweepInterval) // The shard takes catalog version 3.
+		s.reportPosition("gateway", lost)
+		rollbackTimeMs := s.leader.Load().Shard.GetMeta().History.RollbackTimeMs
+		renewLease(leasePosition)
+		if history := s.leader.Load().Shard.GetMeta().History; rollbackTimeMs == 0 || history.RollbackTimeMs != rollbackTimeMs {
+			s.t.Errorf("the history is {%v}; expected one rollback, at %d", history, rollbackTimeMs)
 		}
 	})
 }
