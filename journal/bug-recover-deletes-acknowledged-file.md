@@ -28,6 +28,9 @@ The first version still lost the file in two cases of a second rollback: `recove
 the delete. So the leader reads a peer's marks before it orders the removal of a generation from before a rollback, or drops its holder. An acknowledgement after the delete makes the generation
 unknown again, and `recover` records it. Deletes that follow the rollback carry the current number, which no mark outdates.
 
+A second model tester found that a copied name kept a file of which no copy existed, under a generation that its holders refuse, so that it could not be uploaded again.
+`recover` now deletes such a record once every holder is known to lack the file, and reports its names as dangling (`TestTombstonesDeleteNamedFileOnlyOnceNoHolderHasIt`).
+
 | Rejected | Reason |
 | --- | --- |
 | A new generation for each such acknowledgement | A confirmation or a move would have to rewrite every copy, and offline holders would lose theirs. |
@@ -45,3 +48,5 @@ A deleted file stays if it had a number and fewer than two holders have the dele
 
 **Still open, by the code.** After a *second* rollback only the peers' marks remain, and a mark is sent once. There is none if the leader stopped right after its answer
 without a known rollback, or if a copy or move ran while no peer was online, unless `recover` ran before the second rollback.
+
+Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target` (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).

@@ -110,3 +110,22 @@ func TestUnconfirmedCopyIsRecordedAfterRecoveryHasEnded(t *testing.T) {
 		t.Fatalf("HasUnconfirmedCopy returned %v and %v; expected true", hasCopy, err)
 	}
 }
+
+func TestTombstonesDeleteNamedFileOnlyOnceNoHolderHasIt(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	file := s.uploadTo(1, 0)
+	s.restore(s.advanceClock())
+	s.beginTerm()
+	requireSuccess(t, acknowledgementPaths["new name"](s, file).Err)
+	for _, holder := range s.GetVolume(file.VolumeId).Holders {
+		if s.applyTombstones(file, &wire.MarkSummary{}); !s.isCommitted(1) {
+			t.Fatalf("the file was deleted while peer %d may have it", holder.PeerID)
+		}
+		loss := &catalogpb.CopyUpdate{VolumeId: file.VolumeId, PeerId: holder.PeerID, Lost: []byte(seqset.Of(file.Generation))}
+		s.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{loss}})
+	}
+	if s.applyTombstones(file, &wire.MarkSummary{}); s.isCommitted(1) {
+		t.Fatal("a file without a copy keeps the generation that its holders refuse")
+	}
+}

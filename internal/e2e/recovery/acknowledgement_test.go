@@ -11,12 +11,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -241,4 +243,24 @@ func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestUploadAfterUndoneDeleteReachesTarget(t *testing.T) {
+	const completionTimeout = 3 * time.Second
+	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(12) })
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath := c.takeBackup()
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	c.restoreBackup(backupPath)
+	c.Upload(file.Content)
+	c.runRecover(cliutil.ExitSuccess)
+	symptom := clustertest.Poll(completionTimeout, func() error {
+		if copies := c.ListDiskCopies(file); len(copies) < len(holders) {
+			return fmt.Errorf("the file has %d copies; expected %d", len(copies), len(holders))
+		}
+		return nil
+	})
+	c.waitUntilReadable(file)
+	testutil.ExpectIntermittentFailure(t, "content whose delete a rollback undid gets only three copies if it is uploaded before recover", symptom)
 }
