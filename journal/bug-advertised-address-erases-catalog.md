@@ -20,3 +20,6 @@
 
 **Cost.** One new file, which earlier releases ignore. A copy of one coordinator's directory no longer starts as another. If an earlier release stopped between
 applying its own removal from a group and deleting the replica, the first start names that replica, and the operator must move it away.
+
+A second model tester upgraded a coordinator with another member's address by mistake, after which it refused its own. Earlier releases do not store the owner, so the first
+start cannot tell. The error now names the file to remove (`TestReplicaIsDeletedOnlyAfterItsRemoval`).

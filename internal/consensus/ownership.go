@@ -28,8 +28,9 @@ func (h *Host) claimDirectory(databases map[uint32]*database) error {
 	}
 	const advice = "advertise the former address, or start on an empty data directory and run holdfast coordinators replace"
 	if owner != "" && len(databases) > 0 {
-		return link.Errorf(link.CodeConflict, "the replicas in %s belong to %s, but the advertised address is %s; %s",
-			h.config.Directory, owner, h.config.Address, advice)
+		return link.Errorf(link.CodeConflict, "the replicas in %s belong to %s, but the advertised address is %s; %s. "+
+			"Only if the former address was a mistake at the first start after an upgrade, remove %s",
+			h.config.Directory, owner, h.config.Address, advice, path)
 	}
 	// Earlier releases wrote no address file, so only the memberships show the owner.
 	for groupID, db := range databases {

@@ -15,6 +15,7 @@ func TestReplicaIsDeletedOnlyAfterItsRemoval(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"OtherAddress":                   func(t *testing.T) { testOtherAddressIsRefused(t, true) },
 		"OtherAddressWithoutAddressFile": func(t *testing.T) { testOtherAddressIsRefused(t, false) },
+		"MistakenAddressAtUpgrade":       testMistakenAddressAtUpgrade,
 		"EmptyDirectoryTakesAnyAddress":  testEmptyDirectoryTakesAnyAddress,
 		"MemberInitializedAgain":         testMemberInitializedAgain,
 		"MissingManifestMarker":          testMissingManifestMarker,
@@ -37,6 +38,25 @@ func testOtherAddressIsRefused(t *testing.T, hasAddressFile bool) {
 	}
 	startNodes(owner)
 	c.verifyReplicas(owner)
+}
+
+// A directory of an earlier release does not show which member it belongs to, so it takes any member's address.
+func testMistakenAddressAtUpgrade(t *testing.T) {
+	c := startTestCluster(t, 3, 3)
+	owner, other := c.nodes[0], c.nodes[1]
+	stopNodes(c.nodes...)
+	path := owner.directory + "/address"
+	testutil.RequireNoError(t, owner.filesystem.RemoveAll(path))
+	other.filesystem, owner.filesystem = owner.filesystem, other.filesystem
+	startNodes(other)
+	stopNodes(other)
+	other.filesystem, owner.filesystem = owner.filesystem, other.filesystem
+	if err := owner.openHost(); err == nil || !strings.HasSuffix(err.Error(), "remove "+path) {
+		t.Fatalf("Open returned %v; expected the advice to remove %s", err, path)
+	}
+	testutil.RequireNoError(t, owner.filesystem.RemoveAll(path))
+	startNodes(c.nodes...)
+	c.verifyReplicas(c.nodes...)
 }
 
 func testEmptyDirectoryTakesAnyAddress(t *testing.T) {

@@ -53,3 +53,20 @@ func TestRefusalForOfflineHoldersDoesNotRevealContent(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "a limited credential can tell from an upload that the archive has its content", symptom)
 }
+
+// The overwritten version's reference is released in the background, so the delete may not be that of the last one.
+func TestFileEndsWithANameThatWasJustOverwritten(t *testing.T) {
+	c := startCluster(t)
+	var symptom error
+	for attempt := 0; attempt < 20 && symptom == nil; attempt++ {
+		content := makeContent()
+		c.putObject("photo", content)
+		c.putObject("photo", content)
+		c.deleteObject("photo")
+		if c.WaitForAnswer(0, http.MethodHead, makeFilePath(content), nil).StatusCode == http.StatusOK {
+			symptom = errors.New("the file is served by hash after the delete of its last name")
+		}
+		c.waitForDeletion(content)
+	}
+	testutil.ExpectIntermittentFailure(t, "a file outlives its last name by about a second after an overwrite", symptom)
+}
