@@ -74,9 +74,11 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		return Result{File: file}
 	}
 	volumeID, previousGeneration := command.VolumeId, uint64(0)
-	switch previous := t.getVolume(file.VolumeId); {
+	previous := t.getVolume(file.VolumeId)
+	isExcluded, err := IsExcludedFromVolume(t.batch, t.meta, previous, command.FileId, file)
+	switch t.fail(err); {
 	case previous == nil:
-	case IsUnfinishedAtRollback(file):
+	case isExcluded:
 		if slotCount := t.countRestoredSlots(previous, file.Generation); slotCount > 0 {
 			return reject(link.CodeUnavailable,
 				"%d peers may have copies of this content from before the catalog's rollback; run holdfast recover when they are online", slotCount)

@@ -1,16 +1,48 @@
 package catalog
 
-// A generation that was pending or being removed at a rollback may have been acknowledged, or uploaded again, in the lost
-// history. Its content must not return to its volume, where an abort would remove that copy, and another volume would
-// not count its slots. So the file's record keeps only its location, and uploads are refused while a holder has a slot.
+// The order to remove a generation covers the file's lower generations in the volume. Content whose generation precedes a
+// rollback may have been acknowledged, or uploaded again, in the lost history. So it must not return to its volume, where
+// an abort or the delete of its last name would remove that copy. Another volume would not count its slots, so uploads
+// are refused while a holder has one. If the generation was pending or being removed, the record keeps only its location.
 
 import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// IsUnfinishedAtRollback reports whether a record is the result of markUnfinished.
-func IsUnfinishedAtRollback(file *catalogpb.FileRecord) bool {
+// IsExcludedFromVolume reports whether a new generation of a file in volume, which is that of its record or nil, could
+// cover a generation that a lost history acknowledged.
+func IsExcludedFromVolume(reader pebble.Reader, meta *catalogpb.ShardMeta, volume *Volume, fileID []byte, file *catalogpb.FileRecord) (bool, error) {
+	switch {
+	case volume == nil, HasGeneration(file):
+		return false, nil
+	case isUnfinishedAtRollback(file):
+		return true, nil
+	case meta.CatalogVersion < wire.CatalogVersion3, !mayPrecedeLostGeneration(meta, volume, file.Generation):
+		return false, nil
+	}
+	// A delete by hash applies to the lost generations too.
+	isDeleted, err := IsDeletedSinceRollback(reader, meta, fileID)
+	return !isDeleted, err
+}
+
+// mayPrecedeLostGeneration reports whether generation was issued before the last rollback, and is below an unknown one.
+func mayPrecedeLostGeneration(meta *catalogpb.ShardMeta, volume *Volume, generation uint64) bool {
+	rollbackTimeMs := meta.History.GetRollbackTimeMs()
+	if rollbackTimeMs == 0 || volume.Unknown.Subtract(seqset.Range(0, generation)).IsEmpty() {
+		return false
+	}
+	// An inherited generation can be above the rollback's base if an earlier clock was ahead.
+	return volume.Inherited.Contains(generation) || generation <= computeGenerationBase(time.UnixMilli(rollbackTimeMs))
+}
+
+// isUnfinishedAtRollback reports whether a record is the result of markUnfinished.
+func isUnfinishedAtRollback(file *catalogpb.FileRecord) bool {
 	return file.State == catalogpb.FileRecord_STATE_UNSPECIFIED && file.Generation != 0
 }
 
@@ -22,7 +54,7 @@ func (t *shardTransaction) markUnfinished(fileID []byte, file *catalogpb.FileRec
 	}
 }
 
-// countRestoredSlots counts the unexpired holders that may have a copy of a generation that was unfinished at a rollback.
+// countRestoredSlots counts the unexpired holders that may have a copy of a generation from before a rollback.
 // An inventory ends the slot of an unknown generation, because recovery records the copy if there is one.
 func (t *shardTransaction) countRestoredSlots(volume *Volume, generation uint64) (count int) {
 	if !volume.Unknown.Contains(generation) {
@@ -41,7 +73,7 @@ func (t *shardTransaction) countRestoredSlots(volume *Volume, generation uint64)
 // holder keeps its slot until it confirms.
 func (t *shardTransaction) killRestoredUpload(volume *Volume, tombstone *wire.FileEntry) {
 	file := t.readFile(tombstone.FileId)
-	if IsUnfinishedAtRollback(file) && file.VolumeId == volume.ID && file.Generation == tombstone.Generation && volume.Unknown.Contains(file.Generation) {
+	if isUnfinishedAtRollback(file) && file.VolumeId == volume.ID && file.Generation == tombstone.Generation && volume.Unknown.Contains(file.Generation) {
 		volume.killGeneration(file.Generation)
 	}
 }

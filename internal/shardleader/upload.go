@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -35,13 +37,29 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 	return plan.encode(file), nil
 }
 
-// expireRestoredSlots frees the slots that absent peers have of content which was unfinished at a rollback.
+// findExcludedVolume returns the volume to which a file must not return since a rollback, or nil.
+func (l *Leader) findExcludedVolume(fileID []byte) (excluded *catalog.Volume, err error) {
+	err = l.Group.View(func(reader pebble.Reader) error {
+		file, err := catalog.ReadFile(reader, fileID)
+		if err != nil {
+			return err
+		}
+		volume := l.Shard.GetVolume(file.VolumeId)
+		isExcluded, err := catalog.IsExcludedFromVolume(reader, l.Shard.GetMeta(), volume, fileID, file)
+		if isExcluded && err == nil {
+			excluded = volume
+		}
+		return err
+	})
+	return excluded, err
+}
+
+// expireRestoredSlots frees the slots that absent peers have of a file in the volume from which it is excluded.
 func (l *Leader) expireRestoredSlots(ctx context.Context, fileID []byte) error {
-	file, err := l.readFile(fileID)
-	if err != nil || !catalog.IsUnfinishedAtRollback(file) {
+	volume, err := l.findExcludedVolume(fileID)
+	if volume == nil {
 		return err
 	}
-	volume := l.getVolume(file.VolumeId)
 	for _, holder := range volume.Holders {
 		if l.getClass(&holder).includes(classExpirable) && l.confirmAbsence(ctx, holder.PeerID) {
 			if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {

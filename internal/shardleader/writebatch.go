@@ -66,7 +66,7 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		if err := l.checkCapacity(write.BeginUpload); err != nil {
 			return preparedWrite{}, err
 		}
-		if file, err := l.readFile(write.BeginUpload.FileId); err == nil && catalog.IsUnfinishedAtRollback(file) {
+		if volume, err := l.findExcludedVolume(write.BeginUpload.FileId); err == nil && volume != nil {
 			// BeginUpload may first have to expire holders.
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, nil
 		}
