@@ -30,14 +30,15 @@ func TestUploadsReadNoContentBackFromPeers(t *testing.T) {
 			for index := range 2 {
 				uploadContent(c, fmt.Sprint("key-", index), content)
 			}
+			_, servedBytes := c.collectServedBytes()
+			c.expectObject("key-1", content)
 			// A slow disk adds the start of a fetch.
-			if _, servedBytes := c.collectServedBytes(); servedBytes >= size {
+			if servedBytes >= size {
 				if name == "multipart" && cache.IsSpaceLow(c.options.Directory) {
 					t.Skip("the temporary directory's disk is nearly full, so the gateway rightly kept no part")
 				}
 				t.Errorf("two uploads of %d bytes read %d bytes from peers", size, servedBytes)
 			}
-			c.expectObject("key-1", content)
 		})
 	}
 }

@@ -24,18 +24,26 @@ const (
 	contentCount   = 16
 )
 
-func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) { runFaultSeeds(t, *faultSeedCount, false) }
+// In these seeds, a returning holder removed a deleted generation and its empty slot then blocked an upload.
+var regressionSeeds = []int{586, 1494}
+
+func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) {
+	runFaultSeeds(t, *faultSeedCount, false, regressionSeeds...)
+}
 
 func TestRandomFaultsKeepPromisesAndConvergeWithRaisedSettings(t *testing.T) {
 	runFaultSeeds(t, *faultSeedCount/10, true)
 }
 
-func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool) {
-	first, end := 0, seedCount
-	if *faultSeed >= 0 {
-		first, end = *faultSeed, *faultSeed+1
+func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool, extraSeeds ...int) {
+	var seeds []int
+	for seed := range seedCount {
+		seeds = append(seeds, seed)
 	}
-	for seed := first; seed < end; seed++ {
+	if seeds = append(seeds, extraSeeds...); *faultSeed >= 0 {
+		seeds = []int{*faultSeed}
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
 				r.raisesSettings = raisesSettings

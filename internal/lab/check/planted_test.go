@@ -175,7 +175,7 @@ var plantedBugs = []struct {
 		{"internal/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "Files: files,", "Files: files[:0],"},
+		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendDeleteMarks(files)", "request.Files = nil"},
 	}},
 }
 

@@ -68,6 +68,8 @@ type fileHistory struct {
 	operations []*Operation
 	// puts and deletes are the periods in which writes may have taken effect; an unanswered one never ends.
 	puts, deletes []interval
+	// fencedDeletes is deletes, but one that was answered with 503 ends at that answer, because it cannot follow a later upload.
+	fencedDeletes []interval
 	// storedPuts and confirmedDeletes were acknowledged.
 	storedPuts, confirmedDeletes []interval
 	// finalDeletes were answered with 204 rather than 202, so no gateway may serve the file after them.
@@ -191,6 +193,12 @@ func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHi
 			period.end = operation.End
 		}
 		*possible = append(*possible, period)
+		if operation.Method == MethodDelete {
+			if operation.Status == http.StatusServiceUnavailable {
+				period.end = operation.End
+			}
+			f.fencedDeletes = append(f.fencedDeletes, period)
+		}
 		if operation.Status != statusNoAnswer {
 			period.end = operation.End
 		}
@@ -258,11 +266,12 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 			v.require(RuleDeleteVisible, o.Status == http.StatusAccepted && v.wasImpaired(v.isServer, o.Start, o.End), f.key, o.Start, describe)
 		}
 	case o.Status == http.StatusNotFound && o.Method == MethodDelete:
-		otherDeletes := slices.DeleteFunc(slices.Clone(f.deletes), func(i interval) bool { return i == interval{o.Start, o.End} })
+		otherDeletes := slices.DeleteFunc(slices.Clone(f.fencedDeletes), func(i interval) bool { return i == interval{o.Start, o.End} })
 		_, mustExist := findCertainWrite(f.storedPuts, otherDeletes, o.Start, o.End)
 		v.require(RuleNotFound, !mustExist || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
 	case o.Status == http.StatusNotFound && isRead:
-		v.require(RuleNotFound, !f.mustExist(o.Start, o.End) || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
+		_, mustExist := findCertainWrite(f.storedPuts, f.fencedDeletes, o.Start, o.End)
+		v.require(RuleNotFound, !mustExist || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
 	case o.Message == truncatedBodyMessage:
 		v.require(RuleExactRead, v.hasFault(o.Gateway, anyOutage, o.Start, o.End), f.key, o.Start, describe)
 	default:
@@ -311,7 +320,7 @@ func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 			exemption = "reads refused by a gateway whose disk may be unconfirmed"
 			break
 		}
-		if isRefused && v.mayBeForgotten(f, s, o.Start, end) {
+		if isRefused && v.mayBeForgotten(f, s, o.Start, end) && v.mayLackRecord(f, o.Start, end) {
 			exemption = "reads refused before recover found their copies"
 			continue
 		}

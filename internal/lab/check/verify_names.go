@@ -33,7 +33,7 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 		default:
 			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
 		}
-		accesses := convertNameOperations(history, clockError)
+		accesses := convertNameOperations(history, v.rollbacks, clockError)
 		for _, rollback := range v.rollbacks {
 			v.checkForgottenName(history, rollback)
 			accesses = append(accesses, listRevertingWrites(accesses, rollback)...)
@@ -46,13 +46,18 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 	}
 }
 
-// convertNameOperations numbers the values, and omits failed reads.
-func convertNameOperations(history []NameOperation, clockError time.Duration) (accesses []access) {
+// convertNameOperations numbers the values, and omits failed reads, and failed writes whose value no read returned before their fence.
+func convertNameOperations(history []NameOperation, rollbacks []Rollback, clockError time.Duration) (accesses []access) {
 	numbers := map[string]int{"": initialValue}
 	for _, operation := range history {
 		period := interval{operation.Start - clockError, operation.End + clockError}
 		if !operation.isAnswered() {
 			if period.end = maxTime; operation.isRead() {
+				continue
+			}
+			if end, isFenced := findFenceTime(history, rollbacks, operation, clockError); isFenced && !slices.ContainsFunc(history, func(o NameOperation) bool {
+				return o.isRead() && o.isAnswered() && o.Value == operation.Value && o.Start-clockError <= end && o.End+clockError >= period.start
+			}) {
 				continue
 			}
 		}
@@ -62,6 +67,19 @@ func convertNameOperations(history []NameOperation, clockError time.Duration) (a
 		accesses = append(accesses, access{period, operation.isRead(), numbers[operation.Value]})
 	}
 	return accesses
+}
+
+// findFenceTime returns the end of the first acknowledged write that started after the failed write's 503. The failed
+// write takes effect before that one or never. A rollback between them may forget the later write.
+func findFenceTime(history []NameOperation, rollbacks []Rollback, failed NameOperation, clockError time.Duration) (end Time, isFenced bool) {
+	index := slices.IndexFunc(history, func(o NameOperation) bool {
+		return !o.isRead() && isSuccess(o.Status) && o.Start-clockError > failed.End+clockError
+	})
+	if failed.Status != http.StatusServiceUnavailable || index < 0 {
+		return 0, false
+	}
+	end = history[index].End + clockError
+	return end, !slices.ContainsFunc(rollbacks, func(r Rollback) bool { return r.mayForget(interval{failed.Start, end}) })
 }
 
 func (v *verifier) describeNameOperations(history []NameOperation) (text string) {

@@ -25,18 +25,36 @@ func (v *verifier) mayBeForgotten(f *fileHistory, s *span, start, end Time) bool
 	})
 }
 
-// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file whose holders may all be expired.
-// A recovery does not wait for one or two expired peers, nor for those that the rolled-back roster lacks.
+// mayLackRecord reports whether a rollback may have left the catalog without the file at some time from start to end.
+// A gateway searches the peers for any file that the catalog has, so it finds that file's forgotten copies.
+func (v *verifier) mayLackRecord(f *fileHistory, start, end Time) bool {
+	return slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
+		return r.Start <= end && start <= v.findRollbackEnd(r) && !f.mustExist(r.Snapshot, r.End)
+	})
+}
+
+// countLiveCopies returns the number of copies of the acknowledged generation that were certainly intact during the operation.
+func (v *verifier) countLiveCopies(f *fileHistory, o *Operation) (copyCount int) {
+	for _, s := range f.spans {
+		if s.isCertain(o.Start, o.End) && !v.mayBeDeadGeneration(f, s, o.Start) && !v.hasFault(s.peer, altersDisk, s.notBefore, o.End) {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file that may have only one or two
+// holders, which may be expired. A recovery waits for any three peers.
 func (v *verifier) mayBeOnlyOnExpiredPeers(f *fileHistory, o *Operation) bool {
 	followsRecover := slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
 		return r.RecoverStart <= o.End && o.Start <= r.RecoverEnd && slices.ContainsFunc(f.putRequests, r.mayForget) && !f.mustExist(r.Snapshot, r.End)
 	})
-	if !followsRecover || slices.ContainsFunc(f.spans, func(s *span) bool {
+	if !followsRecover || v.countLiveCopies(f, o) >= requiredGroupCount || slices.ContainsFunc(f.spans, func(s *span) bool {
 		return s.isPossible(o.Start, o.End) && !v.mayBeAbsent(s.peer, o.Start, o.End)
 	}) {
 		return false
 	}
-	v.report.Paths["404s after recover for forgotten files whose holders may all be expired"]++
+	v.report.Paths["404s after recover for forgotten files on one or two peers that may be expired"]++
 	return true
 }
 

@@ -197,6 +197,18 @@ func TestRules(t *testing.T) {
 		}
 		s.NameOperations = append(s.NameOperations, read)
 	}
+	denyAfterLaterUpload := func(s *script, deleteStatus int) {
+		s.addOperation(MethodDelete, 20, deleteStatus)
+		s.addOperation(MethodPut, 30, 200)
+		s.addOperation(MethodGet, 40, 404)
+	}
+	readNameAfterFailedPut := func(s *script, status int, value string) {
+		s.NameOperations = []NameOperation{
+			{Key: "key", Method: MethodPut, Value: "failed", Start: convertSeconds(20), End: convertSeconds(21), Status: status},
+			{Key: "key", Method: MethodPut, Value: "later", Start: convertSeconds(22), End: convertSeconds(23), Status: 200},
+			{Key: "key", Method: MethodGet, Value: value, Start: convertSeconds(24), End: convertSeconds(25), Status: 200},
+		}
+	}
 	// p0 returns with a fifth copy at 60 s, and loses it once the stopped peers are back.
 	returnDuringOutage := func(s *script, stoppedPeers ...string) {
 		s.addFault(faultKill, 20, 60, "p0")
@@ -237,7 +249,7 @@ func TestRules(t *testing.T) {
 		"GatewayRestartsWithQuorum":           {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
 		"ForgottenFileIsRefused":              {"", func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
 		"ForgottenFileIsDenied":               {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
-		"ForgottenFileOnExpiredPeersIsDenied": {"", func(s *script) { denyAfterRecover(s, 5, "p0", "p1", "p2") }},
+		"ForgottenFileOnExpiredPeersIsDenied": {RuleNotFound, func(s *script) { denyAfterRecover(s, 5, "p0", "p1", "p2") }},
 		"ForgottenFileOnOnePeerIsDenied":      {RuleNotFound + "," + RuleReadability, func(s *script) { denyAfterRecover(s, 5, "p0", "p1") }},
 		"SavedFileOnExpiredPeersIsDenied":     {RuleNotFound, func(s *script) { denyAfterRecover(s, 18, "p0", "p1", "p2") }},
 		"ForgottenFileIsRemoved":              {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
@@ -257,11 +269,31 @@ func TestRules(t *testing.T) {
 		"ForgottenNameIsAbsentAfterRecover":  {"", func(s *script) { readNameAfterRollback(s, 5, 60, "") }},
 		"NameRevertsToBackup":                {"", func(s *script) { readNameAfterRollback(s, 18, 60, "second") }},
 		"NameRevertsBeyondBackup":            {RuleNameOrder, func(s *script) { readNameAfterRollback(s, 18, 60, "first") }},
-		"SoleReachableCopyStays":             {"", func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4") }},
-		"SecondReachableCopyStays":           {RuleRejoinLimit, func(s *script) { returnDuringOutage(s, "p2", "p3", "p4") }},
-		"SoleReachableCopyIsDropped":         {RuleNoDeletion, func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4"); s.setCopies(10, 70, "p0") }},
-		"OtherHolderIsDroppedForReturn":      {"", func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 62, "p2") }},
-		"OtherHolderIsDroppedBeforeReturn":   {RuleNoDeletion, func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 50, "p2") }},
+		"ForgottenFileOnTwoExpiredPeersIsDenied": {"", func(s *script) {
+			denyAfterRecover(s, 5, "p0", "p1")
+			s.addFault(faultEmptyDisk, 20, 22, "p2")
+			s.setCopies(10, 21, "p2")
+		}},
+		"SavedFileOnForgottenHolderIsRefused": {RuleReadability, func(s *script) {
+			s.addRollback(18)
+			s.addFault(faultKill, 20, 45, "p0", "p1", "p2")
+			s.setCopies(19.9, 999, "p3")
+			s.addOperation(MethodGet, 40, 503)
+		}},
+		"RefusedDeleteUndoesLaterUpload": {RuleNotFound, func(s *script) { denyAfterLaterUpload(s, 503) }},
+		"UnansweredDeleteFollowsUpload":  {"", func(s *script) { denyAfterLaterUpload(s, statusNoAnswer) }},
+		"RefusedPutUndoesLaterPut":       {RuleNameOrder, func(s *script) { readNameAfterFailedPut(s, 503, "failed") }},
+		"RefusedPutPrecedesLaterPut":     {"", func(s *script) { readNameAfterFailedPut(s, 503, "later") }},
+		"RefusedPutIsReadDuringLaterPut": {"", func(s *script) {
+			readNameAfterFailedPut(s, 503, "failed")
+			s.NameOperations[2].Start = convertSeconds(22.5)
+		}},
+		"UnansweredPutFollowsLaterPut":     {"", func(s *script) { readNameAfterFailedPut(s, statusNoAnswer, "failed") }},
+		"SoleReachableCopyStays":           {"", func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4") }},
+		"SecondReachableCopyStays":         {RuleRejoinLimit, func(s *script) { returnDuringOutage(s, "p2", "p3", "p4") }},
+		"SoleReachableCopyIsDropped":       {RuleNoDeletion, func(s *script) { returnDuringOutage(s, "p1", "p2", "p3", "p4"); s.setCopies(10, 70, "p0") }},
+		"OtherHolderIsDroppedForReturn":    {"", func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 62, "p2") }},
+		"OtherHolderIsDroppedBeforeReturn": {RuleNoDeletion, func(s *script) { replaceExpiredHolder(s, 999); s.setCopies(10, 50, "p2") }},
 		"UploadReplacesCopy": {"", func(s *script) {
 			replaceThirdGroup(s, "p3", "p4")
 			s.setCopies(45, 80.05, "p4")
