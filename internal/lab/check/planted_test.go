@@ -77,6 +77,11 @@ var (
 	expiringCluster      = configuration{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: 6 * time.Second}, 6, 2, 3, shortHeartbeatInterval, nil}
 )
 
+var raisedLimitEdits = []SourceEdit{
+	{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
+	{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+}
+
 var plantedBugs = []struct {
 	name, rule string
 	cluster    configuration
@@ -152,10 +157,8 @@ var plantedBugs = []struct {
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
 	}},
-	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, []SourceEdit{
-		{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
-		{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
-	}},
+	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, raisedLimitEdits},
+	{"RepairWritesAtLimit", RuleWriteLimit, smallCluster, stopTwoHoldersInTurn, raisedLimitEdits},
 	{"ExcessIsNeverTrimmed", RuleRejoinLimit, expiringCluster, returnExpiredHolder, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "m.startTrim(ctx, state, plan.excess)", ""},
 	}},
@@ -176,6 +179,12 @@ var plantedBugs = []struct {
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendDeleteMarks(files)", "request.Files = nil"},
+	}},
+	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
+		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
+	}},
+	{"BackupAlwaysFails", RuleOperator, smallCluster, takeBackup, []SourceEdit{
+		{"internal/operator/backup.go", "path string) (BackupSummary, error) {", "path string) (BackupSummary, error) {\npath += \"/missing/file\""},
 	}},
 }
 

@@ -4,6 +4,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -265,10 +266,28 @@ func deleteHalfOfFiles(r *scriptedRun) {
 	r.sendRequests(MethodDelete, 0, r.storeFiles(scriptedFileCount)[:scriptedFileCount/2]...)
 }
 
+func takeBackup(r *scriptedRun) {
+	r.storeFiles(1)
+	if err := r.runCommand(r.ctx, nil, "backup", r.getPath("catalog.backup")); !errors.Is(err, errCommandFailed) {
+		r.checkError(err)
+	}
+}
+
 // stopTwoHolders makes the repair to the floor need one copy more than the limit allows.
 func stopTwoHolders(r *scriptedRun) {
 	stored := r.storeFiles(1)[0]
 	r.runDuring(faultKill, r.listHolders(stored)[:2], func() { r.waitForExtraCopy(stored, r.Target+r.Spare, readinessTimeout) })
+}
+
+// stopTwoHoldersInTurn does the same, but the copy that reaches the limit is in the samples before the next is written.
+func stopTwoHoldersInTurn(r *scriptedRun) {
+	stored := r.storeFiles(1)[0]
+	holders := r.listHolders(stored)
+	r.runDuring(faultKill, holders[:1], func() {
+		r.waitForExtraCopy(stored, r.Target, readinessTimeout)
+		syncutil.Sleep(r.ctx, repairLatency)
+		r.runDuring(faultKill, holders[1:2], func() { r.waitForExtraCopy(stored, r.Target+r.Spare, readinessTimeout) })
+	})
 }
 
 // storeSettledFile returns once no new copy of the file can be attributed to its upload.

@@ -320,10 +320,6 @@ func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 			exemption = "reads refused by a gateway whose disk may be unconfirmed"
 			break
 		}
-		if isRefused && v.mayBeForgotten(f, s, o.Start, end) && v.mayLackRecord(f, o.Start, end) {
-			exemption = "reads refused before recover found their copies"
-			continue
-		}
 		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {
 			return fmt.Sprintf("%s had an intact copy and a route, but %s", s.peer, v.describeOperation(o))
 		})

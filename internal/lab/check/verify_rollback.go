@@ -25,14 +25,6 @@ func (v *verifier) mayBeForgotten(f *fileHistory, s *span, start, end Time) bool
 	})
 }
 
-// mayLackRecord reports whether a rollback may have left the catalog without the file at some time from start to end.
-// A gateway searches the peers for any file that the catalog has, so it finds that file's forgotten copies.
-func (v *verifier) mayLackRecord(f *fileHistory, start, end Time) bool {
-	return slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
-		return r.Start <= end && start <= v.findRollbackEnd(r) && !f.mustExist(r.Snapshot, r.End)
-	})
-}
-
 // countLiveCopies returns the number of copies of the acknowledged generation that were certainly intact during the operation.
 func (v *verifier) countLiveCopies(f *fileHistory, o *Operation) (copyCount int) {
 	for _, s := range f.spans {

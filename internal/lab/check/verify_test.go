@@ -247,7 +247,7 @@ func TestRules(t *testing.T) {
 		"GatewayRestartsBesideCoordinator":    {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
 		"GatewayRestartsWithMinority":         {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
 		"GatewayRestartsWithQuorum":           {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
-		"ForgottenFileIsRefused":              {"", func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
+		"ForgottenFileIsRefused":              {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
 		"ForgottenFileIsDenied":               {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
 		"ForgottenFileOnExpiredPeersIsDenied": {RuleNotFound, func(s *script) { denyAfterRecover(s, 5, "p0", "p1", "p2") }},
 		"ForgottenFileOnOnePeerIsDenied":      {RuleNotFound + "," + RuleReadability, func(s *script) { denyAfterRecover(s, 5, "p0", "p1") }},
