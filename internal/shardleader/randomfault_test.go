@@ -24,7 +24,7 @@ const (
 	contentCount   = 16
 )
 
-// In these seeds, a returning holder removed a deleted generation and its empty slot then blocked an upload.
+// regressionSeeds once refused an upload, because a holder had removed a deleted generation and kept its empty slot.
 var regressionSeeds = []int{586, 1494}
 
 func TestRandomFaultsKeepPromisesAndConverge(t *testing.T) {
