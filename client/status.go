@@ -37,6 +37,8 @@ type CopyList struct {
 	// FileID is the name under which peers store the file.
 	FileID string `json:"file_id"`
 	Copies []Copy `json:"copies"`
+	// NameCount, which only ListCopies sets, counts the names and parts that refer to the file and so refuse its Delete.
+	NameCount int64 `json:"name_count,omitempty"`
 	// LostCopies, which only CheckCopies sets, were on record, but their holders lack them or have damaged ones.
 	LostCopies []Copy `json:"lost_copies,omitempty"`
 }

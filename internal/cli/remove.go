@@ -40,7 +40,10 @@ func newRemoveCommand() *cobra.Command {
 
 func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 	if run.options.IsDryRun {
-		_, err = run.archive.Stat(ctx, hash)
+		var list client.CopyList
+		if list, err = run.archive.ListCopies(ctx, hash); list.NameCount > 0 {
+			err = fmt.Errorf("%w: %d names refer to %s; delete them first", client.ErrReferenced, list.NameCount, hash)
+		}
 	} else {
 		err = run.archive.Delete(ctx, hash)
 	}

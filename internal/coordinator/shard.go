@@ -44,7 +44,7 @@ func listCopies(leader *shardleader.Leader, ctx context.Context, request *wire.L
 }
 
 // getNames adds the directory's version to a leader's response.
-func (c *coordinator) getNames(leader *shardleader.Leader, ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
+func (c *coordinator) getNames(leader *shardleader.Leader, ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) { //nolint:revive // The order is that of a method expression.
 	response, err := leader.GetNames(ctx, request)
 	if _, root := c.getRoot(); err == nil {
 		response.DirectoryVersion = root.Directory.GetVersion()

@@ -194,7 +194,7 @@ func TestNamesBucketDeletionExcludesConcurrentPuts(t *testing.T) {
 			c.expectObject(*key, nil)
 			mustSucceed(c.clients[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s3Bucket, Key: key}))(t)
 		} else if outcome != "NoSuchBucket <nil>" {
-			t.Fatalf("the put and the deletion ended with %s; expected exactly one to succeed", outcome)
+			t.Fatalf("the put and the deletion ended with %s; expected exactly one to succeed: %v", outcome, errors.Join(putErr, deleteErr))
 		}
 	}
 }

@@ -13,6 +13,12 @@ import (
 
 // ListCopies returns a file's ID and its copies on record.
 func (g *Gateway) ListCopies(ctx context.Context, sha256 [32]byte) (crypt.FileID, []*wire.Copy, error) {
+	id, answer, err := g.DescribeFile(ctx, sha256)
+	return id, answer.GetCopies(), err
+}
+
+// DescribeFile is ListCopies with the leader's whole answer.
+func (g *Gateway) DescribeFile(ctx context.Context, sha256 [32]byte) (crypt.FileID, *wire.ListCopiesResponse, error) {
 	id := g.key.ComputeFileID(sha256)
 	shard, err := g.getFileShard(ctx, id)
 	if err != nil {
@@ -25,7 +31,7 @@ func (g *Gateway) ListCopies(ctx context.Context, sha256 [32]byte) (crypt.FileID
 	if !answer.Found {
 		return id, nil, ErrNotFound
 	}
-	return id, answer.Copies, nil
+	return id, answer, nil
 }
 
 // GetShardStatuses returns the status of every shard, by index.

@@ -322,6 +322,10 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			}
 			// Without replacements, stalled targets may still finish before their timeouts.
 			if s.rule.countDeficit(slices.Concat(expected, status.stalled)) > 0 {
+				// The leader cannot tell that the failed peers are those of a generation that was deleted meanwhile.
+				if s.sealer != nil && (s.isKnown || status.countFenced() > 0) && s.isGenerationDead(ctx) {
+					return nil, errGenerationChanged
+				}
 				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
 			}
 		}
@@ -399,12 +403,18 @@ func (s *uploadSession) renewIfDue() {
 		return
 	}
 	s.renewedAt = time.Now()
-	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
 	s.transfers.Go(func() {
-		if _, err := callLeader(s.transferContext, s.shard, wire.RenewUpload, request); link.GetCode(err) == link.CodeAborted {
+		if s.isGenerationDead(s.transferContext) {
 			s.isAborted.Store(true)
 		}
 	})
+}
+
+// isGenerationDead renews the upload, and reports whether the leader answers that its generation was aborted or deleted.
+func (s *uploadSession) isGenerationDead(ctx context.Context) bool {
+	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
+	_, err := callLeader(ctx, s.shard, wire.RenewUpload, request)
+	return link.GetCode(err) == link.CodeAborted
 }
 
 // reportSyncedTargets reports the copies that were synced after the commit, and returns whether any write remains.

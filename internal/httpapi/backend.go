@@ -17,7 +17,7 @@ type Backend interface {
 	Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error)
 	// Delete succeeds for an unknown file.
 	Delete(ctx context.Context, sha256 [32]byte) error
-	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, copies []*wire.Copy, err error)
+	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, answer *wire.ListCopiesResponse, err error)
 	GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
 }
 
@@ -69,7 +69,7 @@ func (b gatewayBackend) Delete(ctx context.Context, sha256 [32]byte) error {
 	return err
 }
 
-func (b gatewayBackend) ListCopies(ctx context.Context, sha256 [32]byte) (string, []*wire.Copy, error) {
-	fileID, copies, err := b.Gateway.ListCopies(ctx, sha256)
-	return fileID.String(), copies, err
+func (b gatewayBackend) ListCopies(ctx context.Context, sha256 [32]byte) (string, *wire.ListCopiesResponse, error) {
+	fileID, answer, err := b.DescribeFile(ctx, sha256)
+	return fileID.String(), answer, err
 }

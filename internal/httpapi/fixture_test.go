@@ -113,9 +113,9 @@ func (b *memoryBackend) Delete(_ context.Context, hash [32]byte) error {
 	return b.Err
 }
 
-func (b *memoryBackend) ListCopies(_ context.Context, hash [32]byte) (string, []*wire.Copy, error) {
+func (b *memoryBackend) ListCopies(_ context.Context, hash [32]byte) (string, *wire.ListCopiesResponse, error) {
 	_, err := b.findFile(hash)
-	return "f1", []*wire.Copy{{PeerId: 10, PeerName: "peer-0", ChurnGroup: "g", State: "online"}}, err
+	return "f1", &wire.ListCopiesResponse{Copies: []*wire.Copy{{PeerId: 10, PeerName: "peer-0", ChurnGroup: "g", State: "online"}}}, err
 }
 
 func (b *memoryBackend) GetShardStatuses(context.Context) ([]*wire.ShardStatus, error) {

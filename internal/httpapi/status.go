@@ -38,11 +38,13 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 }
 
 func (h *Handler) serveCopies(current exchange) (int, error) {
-	fileID, copies, err := h.config.Backend.ListCopies(current.ctx, current.sha256)
+	fileID, answer, err := h.config.Backend.ListCopies(current.ctx, current.sha256)
 	if err != nil {
 		return 0, err
 	}
-	return h.writeJSON(current, http.StatusOK, describeCopies(fileID, copies)), nil
+	list := describeCopies(fileID, answer.Copies)
+	list.NameCount = int64(answer.NameCount)
+	return h.writeJSON(current, http.StatusOK, list), nil
 }
 
 func (h *Handler) serveHealth(current exchange) (int, error) {

@@ -88,7 +88,7 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 			return response, err
 		}
 	}
-	response.Found = true
+	response.Found, response.NameCount = true, uint64(file.NameReferenceCount)
 	l.Roster.Read(func(table *roster.Table) {
 		for _, holder := range l.getVolume(file.VolumeId).Holders {
 			if holder.HasFile(file.Generation) {

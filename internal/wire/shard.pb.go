@@ -1425,9 +1425,11 @@ func (x *WatchDeletesResponse) GetTombstoneVersion() uint64 {
 }
 
 type ListCopiesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	Copies        []*Copy                `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Found  bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	Copies []*Copy                `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The references of names and parts, which refuse a delete by hash.
+	NameCount     uint64 `protobuf:"varint,20,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1476,13 @@ func (x *ListCopiesResponse) GetCopies() []*Copy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *ListCopiesResponse) GetNameCount() uint64 {
+	if x != nil {
+		return x.NameCount
+	}
+	return 0
 }
 
 type Copy struct {
@@ -1897,10 +1906,12 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12)\n" +
 	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\x12+\n" +
-	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersion\"W\n" +
+	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersion\"v\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\"s\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\x12\x1d\n" +
+	"\n" +
+	"name_count\x18\x14 \x01(\x04R\tnameCount\"s\n" +
 	"\x04Copy\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1b\n" +
 	"\tpeer_name\x18\x02 \x01(\tR\bpeerName\x12\x1f\n" +

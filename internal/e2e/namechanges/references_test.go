@@ -130,6 +130,15 @@ func TestDryRunKeepsReferenceOfStoredFile(t *testing.T) {
 	}
 }
 
+func TestDryRunRefusesDeleteOfNamedFile(t *testing.T) {
+	c := startCluster(t)
+	file := c.Upload(makeContent())
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--dry-run", file.Hash)
+	c.putObject("photo", file.Content)
+	c.RequireCommand(cliutil.ExitConflict, "rm", "--dry-run", file.Hash)
+	c.RequireCommand(cliutil.ExitConflict, "rm", file.Hash)
+}
+
 func TestWriteToDeletedBucketKeepsNoFile(t *testing.T) {
 	c, uploaded, copied := startCluster(t), makeContent(), makeContent()
 	c.putObject("source", copied)
