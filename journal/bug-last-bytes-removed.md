@@ -39,6 +39,9 @@ waiting in its socket buffer. An order now carries a token that the peer issued 
 A second tester found that `peer leave` stalled after an interrupted verification: the evidence for one half of a volume expired while the guard read the other, and the limit on
 repeated reads then applied. A read that completes the evidence now renews all of it, and the limit applies only after two failed orders (`TestReleaseEndsAfterInterruptedVerification`).
 
+The same tester showed that a read-back passed on packs that had just been deleted, because the peers read from open handles. Each read-back for a removal now ends with
+one proof, for which the peer checks the pack's file (`TestReadBackFromDeletedPacksPermitsNoRemoval`).
+
 **Rejected.** A read-back for every slot, without asking the holder: a wiped disk would cost its whole size in uplink, and a file that is lost
 everywhere would keep all its holders from leaving.
 

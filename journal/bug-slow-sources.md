@@ -9,11 +9,12 @@
 | The destination accepted every part, and confirmed nothing. | It discards a partial write after 2 minutes without a part. | The gateway repeats an accepted part after 40 s without one, which works with peers of every release. | `TestCopyFromSlowSourceOutlastsWriteTimeoutOfDestination` |
 | A repair stayed on a source of 100 kbit/s beside an idle fast one. | The policy took any free holder while the fast one had its four transfers. | A source under 600 kbit/s is not used while a busy holder would finish four times sooner. | `TestPlanRepairsWaitsForBusySourceInsteadOfVerySlowOne` |
 | Four slow sources delayed an unrelated repair by 90 s. | Their waiting parts held all of the gateway's copy buffers. | Each source has a window of 4 MiB, taken before the buffers. | `TestSlowSourceDoesNotDelayCopiesFromOthers` |
+| Completions to five slow downlinks did the same. | Parts that had been read held the buffers while they waited for their destination. | A part is read only while under 6 MiB wait for its destination. One whose read takes over 1 s does not count meanwhile. | `TestSlowDestinationDoesNotDelayCopiesToOthers`, `TestSlowSourceDoesNotOccupyItsDestination` |
 | With 48 shards, repair reads took all request slots of a link, and clients got 503. | Nothing bounded them for one peer. | The same window admits at most 128 reads. | `TestCopiesLeaveRequestSlotsToClients` |
 
 The leader cannot see the progress within a batch without a streamed response, so a slow source can still waste the attempts that teach the timeouts.
 
-**Still possible.** 32 slow sources, or destinations with slow downlinks, can fill one gateway's buffers.
+**Still possible.** 32 slow sources, or about 20 slow destinations, can fill one gateway's buffers.
 
 **Cost.** All shards together read at most 4 MiB for each round trip from one source through one gateway. A slow transfer sends its destination up to 1 MiB more every 40 s,
 and the gateway keeps that part in memory.

@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -141,7 +142,15 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	transferPart := func(ctx context.Context, index int64) error {
 		chunks := getPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
-		// The source's window comes first, so that the parts which wait for a slow source hold few of the shared buffers.
+		// The peers' limits come first, so that the parts which wait for a slow one hold few of the shared buffers.
+		var reservation *health.CopyReservation
+		if writer != nil {
+			var err error
+			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, length); err != nil {
+				return err
+			}
+			defer reservation.Release()
+		}
 		releaseWindow, err := g.health.GetPeer(j.getFirstSource()).AcquireCopyWindow(ctx, length)
 		if err != nil {
 			return err
@@ -153,6 +162,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		defer g.copyBuffers.Release(length)
 		sealed, err := j.readChunks(ctx, cipher, file, chunks)
 		releaseWindow()
+		reservation.Confirm()
 		if err == nil && digest != nil {
 			var plain []byte
 			plain, err = cipher.Open(nil, sealed, chunks.First)

@@ -83,6 +83,44 @@ func TestSlowSourceDoesNotDelayCopiesFromOthers(t *testing.T) {
 	})
 }
 
+func TestSlowDestinationDoesNotDelayCopiesToOthers(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		large, small := c.addFile(1, 3*partBytes, 1), c.addFile(2, 50_000, 1)
+		c.peers[1].downlink.Store(wire.PartSize / 8)
+		ctx, cancel := context.WithCancel(t.Context())
+		var jobs sync.WaitGroup
+		for range copyBufferBytes / wire.PartSize / 2 {
+			jobs.Go(func() { copyTestFiles(ctx, g, 1, 2, large) })
+		}
+		time.Sleep(10 * time.Second)
+		if start := time.Now(); !copyTestFiles(ctx, g, 1, 3, small) || time.Since(start) > time.Second {
+			t.Errorf("the copy to the idle peer failed or took %v; expected at most 1 s", time.Since(start))
+		}
+		cancel()
+		jobs.Wait()
+		time.Sleep(time.Minute) // The mock's message in progress ends.
+	})
+}
+
+func TestSlowSourceDoesNotOccupyItsDestination(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		large, small := c.addFile(1, 3*partBytes, 1), c.addFile(2, 50_000, 2)
+		c.peers[0].uplink.Store(wire.PartSize / 50)
+		ctx, cancel := context.WithCancel(t.Context())
+		var jobs sync.WaitGroup
+		for range 8 {
+			jobs.Go(func() { copyTestFiles(ctx, g, 1, 3, large) })
+		}
+		time.Sleep(10 * time.Second)
+		if start := time.Now(); !copyTestFiles(ctx, g, 2, 3, small) || time.Since(start) > time.Second {
+			t.Errorf("the copy from the idle peer failed or took %v; expected at most 1 s", time.Since(start))
+		}
+		cancel()
+		jobs.Wait()
+		time.Sleep(time.Minute) // The mock's message in progress ends.
+	})
+}
+
 func TestCopiesLeaveRequestSlotsToClients(t *testing.T) {
 	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const jobCount, maxReadCount = 48, 128

@@ -216,7 +216,7 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 		if !holder.IsWritable() || job.files.IsEmpty() {
 			continue
 		}
-		if err := l.runCopyJob(ctx, job); err != nil {
+		if err := l.verifyStoredCopies(ctx, job); err != nil {
 			l.Logger.Debug("a remaining copy failed verification", "error", err)
 		}
 		verified[peerID], files, readBytes = job.copied, files.Subtract(job.copied), readBytes+job.transferredBytes
@@ -241,6 +241,28 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
 		}
 	})
+}
+
+// verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
+// pack whose file was deleted, and checks that only for a proof. One of release 1 gives none.
+func (l *Leader) verifyStoredCopies(ctx context.Context, job *copyJob) error {
+	readErr := l.runCopyJob(ctx, job)
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	for {
+		files, generation, err := l.readManifest(job.volumeID, job.copied.Intersect(l.getVolume(job.volumeID).Live), 1, unlimitedBytes)
+		if err == nil && len(files) > 0 {
+			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: wire.NewProofNonce()}
+			_, err = wire.Prove.Call(ctx, l.Network.Route(job.sourcePeerIDs[0]), request)
+		}
+		switch {
+		case err == nil || link.GetCode(err) == link.CodeInvalid:
+			return readErr
+		case len(files) == 0 || !generation.Intersect(l.getVolume(job.volumeID).Live).IsEmpty():
+			job.copied = ""
+			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
+		}
+	}
 }
 
 // subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false

@@ -360,3 +360,28 @@ func TestHolderThatFailsOrdersCausesFewReads(t *testing.T) {
 		})
 	})
 }
+
+func TestReadBackFromDeletedPacksPermitsNoRemoval(t *testing.T) {
+	for name, isRelease := range map[string]bool{"drop": true, "eviction": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{12, 12, 4, 0}, func(s *simulation) {
+				file := s.uploadFiles(1, volumeFileSize)[0]
+				holders := s.listDiskCopies(file)
+				last := holders[0]
+				if !isRelease {
+					s.setOnline(false, holders[:2]...)
+					time.Sleep(4 * policyDay)
+					last = holders[2]
+				}
+				s.editPeers(func(peer *mockPeer) { peer.answersProofs, peer.hasUnlinkedPacks = true, peer.id != last }, s.listDiskCopies(file)...)
+				// The leaving holder is also the one that an eviction prefers.
+				s.setLeaving(true, last)
+				s.setOnline(true, holders...)
+				time.Sleep(policyDay)
+				if copies := s.listDiskCopies(file); !slices.Contains(copies, last) {
+					s.t.Fatalf("copies are on %v; expected peer %d to keep the only one that outlasts a restart", copies, last)
+				}
+			})
+		})
+	}
+}

@@ -108,6 +108,8 @@ type mockPeer struct {
 	isFull, isNotAccepting bool
 	// isFirstRelease makes the peer answer like one of release 1, which neither lists damaged copies nor keeps them at a drop.
 	isFirstRelease bool
+	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
+	hasUnlinkedPacks bool
 	// answersProofs is off by default, because most tests have files that are too large to be proved part by part.
 	answersProofs bool
 	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
@@ -435,7 +437,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	if peer.answersProofs {
 		wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
 			pack, generation := peer.getPack(request.VolumeId), request.File.Generation
-			if !pack.files.Contains(generation) {
+			if !pack.files.Contains(generation) || peer.hasUnlinkedPacks {
 				return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
 			}
 			index, isBad := pack.badChunks[generation]

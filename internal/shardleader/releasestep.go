@@ -169,7 +169,7 @@ func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.
 		run: func(ctx context.Context) error {
 			var group errgroup.Group
 			for _, job := range jobs {
-				group.Go(func() error { return m.runCopyJob(ctx, job) })
+				group.Go(func() error { return m.verifyStoredCopies(ctx, job) })
 			}
 			if err := group.Wait(); err != nil {
 				return fmt.Errorf("verify the other holders: %w", err)

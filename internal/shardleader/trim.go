@@ -180,7 +180,7 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 	var reads sync.WaitGroup
 	for _, job := range jobs {
 		reads.Go(func() {
-			if err := j.runCopyJob(ctx, job); err != nil {
+			if err := j.verifyStoredCopies(ctx, job); err != nil {
 				j.Logger.Debug("a remaining copy failed verification", "error", err)
 			}
 			j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})

@@ -2,8 +2,10 @@ package health
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -12,6 +14,11 @@ const (
 	// that they leave most of the link's request slots to clients.
 	copyWindowBytes  = 4 * wire.PartSize
 	minCopyReadBytes = 32 << 10
+	// copyBacklogBytes bounds the parts that wait for one destination. A part whose read takes longer than
+	// copyReservationTimeout does not count until it has arrived, so that a slow source keeps no other from the destination.
+	copyBacklogBytes       = 6 * wire.PartSize
+	copyReservationTimeout = time.Second
+	copyBacklogInterval    = 20 * time.Millisecond
 	// A source is slow for slowSourceRetention after a background read has taken slowReadTime.
 	slowReadTime        = time.Minute
 	slowSourceRetention = time.Hour
@@ -24,6 +31,45 @@ func (p *Peer) AcquireCopyWindow(ctx context.Context, length int64) (release fun
 		return nil, err
 	}
 	return func() { p.copyWindow.Release(weight) }, nil
+}
+
+// CopyReservation is one part's share of a destination's backlog. Its methods are for one goroutine, and do nothing on nil.
+type CopyReservation struct {
+	backlog *atomic.Int64
+	length  int64
+	// expiry is nil once the part has been read.
+	expiry *time.Timer
+}
+
+// ReserveCopyBacklog waits until a part of length bytes may be read for the peer. The caller must call Release.
+func (p *Peer) ReserveCopyBacklog(ctx context.Context, length int64) (*CopyReservation, error) {
+	for {
+		backlog := p.copyBacklog.Load()
+		if backlog < copyBacklogBytes && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {
+			return &CopyReservation{&p.copyBacklog, length, time.AfterFunc(copyReservationTimeout, func() { p.copyBacklog.Add(-length) })}, nil
+		}
+		if backlog >= copyBacklogBytes && !syncutil.Sleep(ctx, copyBacklogInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Confirm makes the part count until Release. It is called when the read has ended.
+func (r *CopyReservation) Confirm() {
+	if r == nil || r.expiry == nil {
+		return
+	}
+	if !r.expiry.Stop() {
+		r.backlog.Add(r.length)
+	}
+	r.expiry = nil
+}
+
+// Release ends the reservation.
+func (r *CopyReservation) Release() {
+	if r.Confirm(); r != nil {
+		r.backlog.Add(-r.length)
+	}
 }
 
 // RecordCopyRead notes the duration of a background read, whatever its result.

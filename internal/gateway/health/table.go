@@ -113,6 +113,8 @@ type Peer struct {
 	// latency is reads.latencySeconds in nanoseconds.
 	latency    atomic.Int64
 	copyWindow *semaphore.Weighted
+	// copyBacklog is the bytes of the reservations for background writes.
+	copyBacklog atomic.Int64
 	// slowUntil is nil unless the peer has been a slow source.
 	slowUntil atomic.Pointer[time.Time]
 
