@@ -4,8 +4,8 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| After a sign-out, Back showed the signed-in page. | The token is in each history entry, and a page can clear only its own. | The tab counts its sign-outs in `sessionStorage`, and an entry from before the latest one is discarded when it loads. |
-| "Healthy" with a coordinator dead | Only shards and gateways were checked. | The overview asks each coordinator of the root group. |
+| After a sign-out, Back showed the signed-in page. | The token is in each history entry, and a page can clear only its own. | The tab counts its sign-outs in `sessionStorage`, and an entry from before the latest one is discarded when it loads. That tester found that this broke the sign-in in a browser that blocks site data; there the token now stays out of the history. |
+| "Healthy" with a coordinator dead | Only shards and gateways were checked. | The overview asks every coordinator. Asking only the root group's voters missed a fourth, as a second tester showed. |
 | Zero stored bytes, and no volunteer to ask, while shards were down | The page ignored that the sums were partial. | Each peer and the risks say so, and the page shows a dash. |
 | "231 MB of 0 B" | A quota of 0 means none. | It is shown as unlimited, and counted apart from the free space. |
 | A lost file was "unreachable". | Shards did not count files without any copy. | They report `lost_files`. |

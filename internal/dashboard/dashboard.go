@@ -44,8 +44,8 @@ type Cluster interface {
 // Config is what a Dashboard depends on.
 type Config struct {
 	Cluster Cluster
-	// GetGateway returns a caller for the gateway with a link address.
-	GetGateway func(address string) link.Caller
+	// GetGateway and GetCoordinator return a caller for the server with a link address.
+	GetGateway, GetCoordinator func(address string) link.Caller
 	// GetReadTotals returns this gateway's counts since its start, and GetState a new status without counts.
 	GetReadTotals func() *wire.ReadTotals
 	GetState      func() *wire.GatewayStatus

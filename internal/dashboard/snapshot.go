@@ -68,11 +68,11 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	if includesReads {
 		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
 	}
-	coordinators := d.config.Cluster.ListReplicas(wire.RootGroup)
+	coordinators := directory.ListCoordinators()
 	var missingCoordinatorCount atomic.Int32
-	for _, coordinator := range coordinators {
+	for _, address := range coordinators {
 		group.Go(func() {
-			if _, err := call(ctx, wire.ReadRosterPage, coordinator, &wire.RosterPageRequest{}); err != nil {
+			if _, err := call(ctx, wire.ReadRosterPage, d.config.GetCoordinator(address), &wire.RosterPageRequest{}); err != nil {
 				missingCoordinatorCount.Add(1)
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/httpserver"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/s3api"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -44,7 +45,8 @@ func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *da
 		return &wire.GatewayStatus{IsReady: d.isReady.Load(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
 	}
 	return dashboard.New(dashboard.Config{
-		Cluster: d.cluster, GetGateway: d.getGateway, Keyring: d.keyring, GetReadTotals: files.GetReadTotals, GetState: getState,
+		Cluster: d.cluster, GetGateway: d.getGateway, GetCoordinator: func(address string) link.Caller { return d.pool.Get(address) },
+		Keyring: d.keyring, GetReadTotals: files.GetReadTotals, GetState: getState,
 		SamplesPath: filepath.Join(d.config.DataDirectory, "samples.json"), Logger: d.config.Logger,
 	})
 }

@@ -140,12 +140,20 @@ function refreshResources() {
   refreshResource("overview")?.then(() => refreshResource("risks"));
 }
 
-const getSignOutCount = () => Number(sessionStorage.getItem("signOutCount"));
+// Returns null if the browser blocks site data. The token then stays out of the history, and a reload signs out.
+function getSignOutCount() {
+  try {
+    return Number(sessionStorage.getItem("signOutCount"));
+  } catch {
+    return null;
+  }
+}
+
 const isSignedIn = () => history.state?.token && (history.state.signOutCount ?? 0) === getSignOutCount();
 
 // reason, if given, is shown on the sign-in form.
 function signOut(reason) {
-  sessionStorage.setItem("signOutCount", getSignOutCount() + 1);
+  if (getSignOutCount() !== null) sessionStorage.setItem("signOutCount", getSignOutCount() + 1);
   history.replaceState(reason ? { reason } : null, "");
   location.reload();
 }
@@ -173,7 +181,7 @@ async function signIn(enteredToken) {
   const refusal = !/^[!-~]+$/.test(token) ? "the token is invalid" : await fetchJSON("overview", {}).then((overview) => {
     if (overview.churn_group_count > maxDefaultChurnGroups) getElement("group").value = "time_zone";
   }, (error) => error.status === 401 && error.message);
-  history.replaceState(refusal ? null : { token, signOutCount: getSignOutCount() }, "");
+  history.replaceState(refusal || getSignOutCount() === null ? null : { token, signOutCount: getSignOutCount() }, "");
   if (refusal) {
     getElement("sign-in").disabled = false;
     getElement("login-error").textContent = `Refused: ${refusal}.`;

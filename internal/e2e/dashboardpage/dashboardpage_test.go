@@ -113,3 +113,19 @@ func TestPageShowsFaultsAndNoPartialSum(t *testing.T) {
 	p.waitForPanel("peers", "–")
 	p.waitForPanel("volunteers", "did not answer")
 }
+
+func TestPageReportsACoordinatorOutsideTheRootGroup(t *testing.T) {
+	p := startPage(t, 4)
+	p.signIn("", p.Manifest().Token)
+	p.Require(p.KillNode(p.ListNodes(localcluster.RoleCoordinator)[3]))
+	p.waitForPanel("health", "1 of 4 coordinators did not answer")
+}
+
+func TestSignInWorksWithoutSiteData(t *testing.T) {
+	p := startPage(t, 1)
+	p.Require(chromedp.Do(p.browser, chromedp.Navigate(p.Manifest().Gateways[0]+"/dashboard/")))
+	p.waitForText(`String(Object.defineProperty(window, "sessionStorage", { get() { throw new DOMException("", "SecurityError"); } }))`, "Window")
+	p.Require(chromedp.Do(p.browser, chromedp.SendKeys(chromedp.CSS("#token"), p.Manifest().Token+"\r")))
+	p.waitForPanel("health", "Healthy")
+	p.waitForText("String(history.state)", "null")
+}
