@@ -7,9 +7,10 @@
 **Fix.** A stopping replica finishes its writes, gets a random token from another voter and stores it. That voter keeps the token in memory, and confirms it to the first later start only.
 Every start must survey it before voting or acknowledging, so no start can have used a newer state unnoticed. The issuer selects the token, so a request that arrives late yields one that
 is on no disk. The token ends at another start, at a survey from an earlier release and at a message from the third voter, and is not accepted after a change of the membership.
+At first only a replica that had caught up asked for a token, and a second tester stopped the catalog with two restarts within a second. A start whose token was confirmed now asks too.
 
 **Not fixed.** After a crash or a power loss, or if both running voters restart together, a current disk and an old one look the same to everything that runs. Resuming would risk
-acknowledged commits, so the group waits for the third voter or `--trust-disk`. Groups of five get no token, because a start need not survey any particular voter.
+acknowledged commits, so the group waits for the third voter or `--trust-disk`. The same holds for a stop between the issuer's confirmation and its arrival. Groups of five get no token, because a start need not survey any particular voter.
 A start with `--trust-disk` that reaches the issuer neither by survey nor by message leaves the token valid; it matters only if the disk of the earlier stop is then put back.
 
 **Test.** `TestHandover`; `CrashWithOneVoterDown` is the expected failure.

@@ -33,7 +33,7 @@ type issuedHandover struct {
 
 func (r *replica) canHandOver() bool {
 	membership := r.log.membership
-	return r.host.isClosing.Load() && r.recovery.isComplete && r.tombstone == nil && !r.hasStorageFault() &&
+	return r.host.isClosing.Load() && (r.recovery.isComplete || r.recovery.isDiskCurrent) && r.tombstone == nil && !r.hasStorageFault() &&
 		len(membership.GetVoters()) == handoverVoterCount && isVoter(membership, r.address) && len(r.log.pendingMemberships) == 0
 }
 

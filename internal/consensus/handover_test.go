@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 func TestHandover(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"RestartsWithOneVoterDown":  testRestartsWithOneVoterDown,
+		"RestartBeforeCatchUp":      testRestartBeforeCatchUp,
 		"CrashWithOneVoterDown":     testCrashWithOneVoterDown,
 		"DiskFromBeforeTheStop":     testDiskFromBeforeTheStop,
 		"TokenIsConfirmedOnce":      testTokenIsConfirmedOnce,
@@ -50,6 +52,31 @@ func testRestartsWithOneVoterDown(t *testing.T) {
 		c.commitCommands(20)
 	}
 	stopLoad()
+	startNodes(c.nodes[2])
+	c.verifyReplicas(c.nodes...)
+}
+
+func testRestartBeforeCatchUp(t *testing.T) {
+	c := startTestCluster(t, 3, 3)
+	c.commitCommands(3)
+	c.verifyReplicas(c.nodes...)
+	node := c.nodes[1]
+	testutil.WaitUntil(t, "every node has recovered", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getStatus().Recovering })
+	})
+	node.isIsolated.Store(true)
+	c.commitCommands(3)
+	cutPower(c.nodes[2])
+	stopNodes(node)
+	startNodes(node)
+	testutil.WaitUntil(t, "the node has surveyed the issuer, and lacks its entries", func() (isBehind bool) {
+		_ = node.getGroup().callInLoop(t.Context(), func(r *replica) error { isBehind = r.recovery.isSurveyed && !r.recovery.isComplete; return nil })
+		return isBehind
+	})
+	stopNodes(node)
+	node.isIsolated.Store(false)
+	startNodes(node)
+	c.commitCommands(3)
 	startNodes(c.nodes[2])
 	c.verifyReplicas(c.nodes...)
 }

@@ -22,6 +22,8 @@ const (
 // Until isSurveyed the replica ignores Raft messages. Until isComplete it does not campaign.
 type recovery struct {
 	isSurveyed, isComplete bool
+	// isDiskCurrent is set by a confirmed handover, which may precede isComplete.
+	isDiskCurrent bool
 	// The replica votes only in terms after termFloor and, until isComplete, for logs that reach both entries.
 	termFloor              uint64
 	logFloor, appliedFloor entryID
@@ -121,6 +123,7 @@ func (r *replica) finishSurvey(outcome surveyOutcome) error {
 		if !state.isSurveyed || outcome.logFloor.isBefore(state.logFloor) {
 			state.logFloor = outcome.logFloor
 		}
+		state.isDiskCurrent = state.isDiskCurrent || outcome.isDiskCurrent
 		state.isSurveyed, state.termFloor = true, max(state.termFloor, outcome.term)
 		if err := r.advanceTerm(outcome.term); err != nil {
 			return err

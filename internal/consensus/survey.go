@@ -24,6 +24,8 @@ type surveyOutcome struct {
 	pending   []*consensuspb.Membership
 	// isSufficient is true if every quorum that the asker may have been part of has another member that answered.
 	isSufficient bool
+	// isDiskCurrent is true if a confirmed handover shows that the asker's disk has all its votes and acknowledgements.
+	isDiskCurrent bool
 	// fenceTerm is nonzero if a silent voter may still be counting the asker's earlier vote or acknowledgement.
 	// The survey must then be repeated with this term, which makes those that answer reject that voter's term.
 	fenceTerm uint64
@@ -68,8 +70,7 @@ func (s *survey) evaluate() surveyOutcome {
 			needsFence = needsFence || isVoter(membership, s.asker)
 		}
 	}
-	if s.hasConfirmedHandover(outcome) {
-		// The asker's disk has all its votes and acknowledgements.
+	if outcome.isDiskCurrent = s.hasConfirmedHandover(outcome); outcome.isDiskCurrent {
 		outcome.isSufficient, needsFence = true, false
 	}
 	var campaignTerm, leaderTerm uint64
