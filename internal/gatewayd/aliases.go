@@ -2,6 +2,7 @@ package gatewayd
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +18,38 @@ import (
 const aliasCheckInterval = 2 * time.Second
 
 func (d *daemon) getIdentity(context.Context, *wire.Empty) (*wire.GatewayIdentity, error) {
-	return &wire.GatewayIdentity{AdvertisedAddress: d.config.AdvertiseAddress}, nil
+	return &wire.GatewayIdentity{AdvertisedAddress: d.config.AdvertiseAddress, InstanceId: d.instanceID}, nil
+}
+
+// identifyGateway reports whether this gateway or another answers at address. Both are false without an answer.
+func (d *daemon) identifyGateway(ctx context.Context, address string) (isSelf, isForeign bool) {
+	ctx, cancel := context.WithTimeout(ctx, aliasCheckInterval)
+	defer cancel()
+	identity, err := wire.GetGatewayIdentity.Call(ctx, d.pool.Get(address), &wire.Empty{})
+	if identity.GetInstanceId() == d.instanceID {
+		return true, false
+	}
+	return false, err == nil || liveness.IsResponse(err) && link.GetCode(err) == link.CodeInvalid
+}
+
+// verifyAdvertisedAddress waits until a server answers at the advertised address or ctx ends. It fails if that is
+// another server, because deletes and revocations would then not wait for this gateway.
+func (d *daemon) verifyAdvertisedAddress(ctx context.Context) error {
+	for ; ctx.Err() == nil; syncutil.Sleep(ctx, aliasCheckInterval) {
+		isSelf, isForeign := d.identifyGateway(ctx, d.config.AdvertiseAddress)
+		if isForeign {
+			return fmt.Errorf("another server answers at the advertised address %s; pass an --advertise-address that leads only to this gateway", d.config.AdvertiseAddress)
+		}
+		if isSelf {
+			break
+		}
+	}
+	return nil
 }
 
 // removeAliases removes every other registered address that leads to this gateway, as its former one may after a change
-// of the advertised address. A peer would link to both, and each link would replace the other. It runs until ctx ends.
+// of the advertised address. A peer would link to both, and each link would replace the other. It runs until ctx ends,
+// and requires that the advertised address has been verified.
 func (d *daemon) removeAliases(ctx context.Context) {
 	// foreignAddresses has the addresses at which another gateway has answered.
 	var foreignAddresses sync.Map
@@ -48,13 +76,13 @@ func (d *daemon) removeAliases(ctx context.Context) {
 
 // removeIfAlias reports whether another gateway answered at address.
 func (d *daemon) removeIfAlias(ctx context.Context, address string) (isForeign bool) {
+	isSelf, isForeign := d.identifyGateway(ctx, address)
+	if !isSelf {
+		return isForeign
+	}
 	ctx, cancel := context.WithTimeout(ctx, aliasCheckInterval)
 	defer cancel()
-	identity, err := wire.GetGatewayIdentity.Call(ctx, d.pool.Get(address), &wire.Empty{})
-	if identity.GetAdvertisedAddress() != d.config.AdvertiseAddress {
-		return err == nil || liveness.IsResponse(err) && link.GetCode(err) == link.CodeInvalid
-	}
-	_, err = clusterclient.UpdateDirectory(ctx, d.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{RemoveGateway: address})
+	_, err := clusterclient.UpdateDirectory(ctx, d.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{RemoveGateway: address})
 	if err == nil {
 		d.config.Logger.Info("removed a registered address that leads to this gateway", "address", address)
 	}

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -93,6 +94,7 @@ type daemon struct {
 	// directoryChanges has an element when the directory changed since keepRegistered last read it.
 	directoryChanges chan struct{}
 	isReady          atomic.Bool
+	instanceID       uint64
 }
 
 // Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
@@ -143,7 +145,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
 	mux := link.NewMux()
-	d := &daemon{config: config, pool: pool, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1)}
+	d := &daemon{config: config, pool: pool, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1), instanceID: rand.Uint64() | 1}
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
@@ -213,7 +215,13 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 		group.Go(current.serve)
 	}
 	group.Go(func() error { d.keepRegistered(ctx); return nil })
-	group.Go(func() error { d.removeAliases(ctx); return nil })
+	group.Go(func() error {
+		if err := d.verifyAdvertisedAddress(ctx); err != nil {
+			return err
+		}
+		d.removeAliases(ctx)
+		return nil
+	})
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()

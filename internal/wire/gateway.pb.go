@@ -495,8 +495,10 @@ func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
 type GatewayIdentity struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	AdvertisedAddress string                 `protobuf:"bytes,1,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Random for each start of a gateway, and never zero.
+	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayIdentity) Reset() {
@@ -534,6 +536,13 @@ func (x *GatewayIdentity) GetAdvertisedAddress() string {
 		return x.AdvertisedAddress
 	}
 	return ""
+}
+
+func (x *GatewayIdentity) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
 }
 
 // LastSeenRequest asks when a gateway last had a peer online. A shard's leader asks before it commits an expiry.
@@ -816,9 +825,11 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"a\n" +
 	"\x0fGatewayIdentity\x12-\n" +
-	"\x12advertised_address\x18\x01 \x01(\tR\x11advertisedAddress\"*\n" +
+	"\x12advertised_address\x18\x01 \x01(\tR\x11advertisedAddress\x12\x1f\n" +
+	"\vinstance_id\x18\x02 \x01(\x06R\n" +
+	"instanceId\"*\n" +
 	"\x0fLastSeenRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
 	"\x10LastSeenResponse\x12\x12\n" +

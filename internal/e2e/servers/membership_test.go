@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -23,6 +24,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -184,6 +186,27 @@ func TestGatewayRemovesItsFormerAddress(t *testing.T) {
 		return c.CheckRead(file)
 	})
 	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "gateways", "remove", alias)
+}
+
+func TestGatewayRefusesAddressOfAnotherGateway(t *testing.T) {
+	c := cluster{clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.Peers = 2, localcluster.GeneratePeers(4)
+	})}
+	c.Require(c.KillNode("gateway-1"))
+	command := c.NewCommand(slices.Concat(c.GetNode("gateway-1").Command[1:], []string{"--advertise-address", c.getFlag("gateway-0", "--link-address")})...)
+	var output strings.Builder
+	command.Stderr = &output
+	c.Require(command.Start())
+	t.Cleanup(func() { _ = command.Process.Kill() })
+	var hasExited atomic.Bool
+	go func() { _ = command.Wait(); hasExited.Store(true) }()
+	testutil.WaitUntil(t, "the gateway has exited", hasExited.Load)
+	if command.ProcessState.Success() || !strings.Contains(output.String(), "another server answers at the advertised address") {
+		t.Errorf("the gateway ended with %v and this output: %s", command.ProcessState, &output)
+	}
+	if addresses := c.updateDirectory(&wire.UpdateDirectoryRequest{}).GatewayAddresses; len(addresses) != 2 {
+		t.Errorf("the gateways are %v; expected both", addresses)
+	}
 }
 
 func TestClusterReopensAfterRevocations(t *testing.T) {
