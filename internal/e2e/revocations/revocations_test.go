@@ -127,3 +127,38 @@ func TestRestartedGatewayServesFileWithoutCoordinators(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "a gateway that restarts while no other server runs accepts no credential", symptom)
 }
+
+// The only server that can confirm the gateway's old disk was paused during the revocation.
+func TestOldDiskAndStaleCoordinatorKeepRevocation(t *testing.T) {
+	// pauseDuration outlasts the coordinator's connections, which would otherwise buffer the revocation.
+	const pauseDuration = 8 * time.Second
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.Peers = 3, localcluster.GeneratePeers(3)
+	})
+	curator, gateways, coordinators := createCredential(c), c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RoleCoordinator)
+	c.ApplyToNodes(c.KillNode, gateways...)
+	restoreDisks := c.CopyDisks(gateways...)
+	c.ApplyToNodes(c.StartNode, gateways...)
+	waitForStatus(c, curator, http.StatusOK)
+	c.ApplyToNodes(c.PauseNode, coordinators[2])
+	time.Sleep(pauseDuration)
+	c.WaitUntil(func() error {
+		if result := c.RunCommand("credentials", "revoke", curator.AccessKey, "--cluster-file", c.Manifest().ClusterFile); result.ExitCode != cliutil.ExitSuccess {
+			return errors.New(result.Log)
+		}
+		return nil
+	})
+	restoreDisks()
+	c.ApplyToNodes(c.KillNode, coordinators[:2]...)
+	c.ApplyToNodes(c.ResumeNode, coordinators[2])
+	c.ApplyToNodes(c.StartNode, gateways...)
+	var symptom error
+	_ = clustertest.Poll(10*time.Second, func() error {
+		if response, _ := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token); response.StatusCode != http.StatusOK {
+			return errors.New("the token is not accepted")
+		}
+		symptom = errors.New("the revoked token is accepted")
+		return nil
+	})
+	testutil.ExpectIntermittentFailure(t, "a gateway with an old disk trusts a coordinator that missed a revocation", symptom)
+}
