@@ -58,6 +58,9 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 			}
 		}
 	}
+	if errors.Is(err, auth.ErrInvalidCredential) {
+		return false, err
+	}
 	if err != nil && !errors.Is(err, errStoredByEarlierAttempt) {
 		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		// The cause is flattened so that the error matches ErrRefused alone.

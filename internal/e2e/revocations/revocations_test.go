@@ -51,12 +51,9 @@ func waitForStatus(c *clustertest.Cluster, used credential, expected int) {
 	})
 }
 
-func TestPutThatBeganBeforeRevocationDoesNotCommit(t *testing.T) {
-	const path = "/v1/buckets/family/objects/photo"
-	c := startCluster(t, 1)
-	curator := createCredential(c)
-	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/family", nil)
-	c.RequireStatus(http.StatusOK, http.MethodPut, path, []byte("original"))
+// revokeDuringPut revokes a new credential between the header and the body of its put, and expects 401.
+func revokeDuringPut(c *clustertest.Cluster, path string) {
+	t, curator := c.T, createCredential(c)
 	// The gateway asks for the body once it has authenticated the request.
 	reader, writer := io.Pipe()
 	isAuthenticated, statuses := make(chan struct{}), make(chan int, 1)
@@ -82,6 +79,15 @@ func TestPutThatBeganBeforeRevocationDoesNotCommit(t *testing.T) {
 	if status := <-statuses; status != http.StatusUnauthorized {
 		t.Errorf("the put has status %d; expected 401", status)
 	}
+}
+
+func TestPutThatBeganBeforeRevocationDoesNotCommit(t *testing.T) {
+	const path = "/v1/buckets/family/objects/photo"
+	c := startCluster(t, 1)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/family", nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, path, []byte("original"))
+	revokeDuringPut(c, "/v1/files")
+	revokeDuringPut(c, path)
 	if body := c.RequireStatus(http.StatusOK, http.MethodGet, path, nil).Body; string(body) != "original" {
 		t.Errorf("the object is %q; expected the original", body)
 	}
