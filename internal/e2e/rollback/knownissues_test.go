@@ -1,0 +1,98 @@
+//go:build unix
+
+package rollback
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestRestoreKeepsRevocationThatNoGatewayHas(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	revoked := c.createCredential("revoked")
+	backupPath := c.takeBackup()
+	c.revokeCredential(revoked)
+	c.ApplyToNodes(c.WipeNode, c.gateways...)
+	c.restoreBackup(backupPath)
+	c.ApplyToNodes(c.StartNode, c.gateways...)
+	c.waitForStatus(http.StatusOK, 0, originalPath)
+
+	var symptom error
+	switch response := c.WaitForAnswer(0, http.MethodGet, originalPath, nil, "Authorization", "Bearer "+revoked.Token); response.StatusCode {
+	case http.StatusOK:
+		symptom = errors.New("the revoked token works again")
+	case http.StatusUnauthorized:
+	default:
+		t.Fatalf("a read with the revoked token has status %d, expected 401", response.StatusCode)
+	}
+	testutil.ExpectFailure(t, "A restore undoes a revocation that no gateway has on record", symptom)
+}
+
+func TestOperatorCommandRefusesDiskFromBeforeRestore(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	restoreOldDisk := c.copyCoordinatorDisks()
+	c.restoreBackup(c.takeBackup())
+	created := c.createCredential("after the restore")
+	restoreOldDisk()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+
+	var symptom error
+	result := c.RunCommand("credentials", "list", "--json", "--cluster-file", c.Manifest().ClusterFile)
+	if result.ExitCode == cliutil.ExitSuccess && !bytes.Contains(result.Output, []byte(created.AccessKey)) {
+		symptom = errors.New("credentials list answered from the replaced cluster's directory")
+	}
+	testutil.ExpectFailure(t, "An operator's command accepts a sole coordinator's disk from before a restore", symptom)
+}
+
+var restoredTermPattern = regexp.MustCompile(`"leadership acquired" group=0 term=(\d{13,})`)
+
+// waitForRestoredTerm returns the term of the sole coordinator's last leadership of a restored root group, once that differs from previous.
+func (c *testCluster) waitForRestoredTerm(previous uint64) (term uint64) {
+	c.WaitUntil(func() error {
+		log, err := os.ReadFile(c.GetNode(c.coordinators[0]).LogFile)
+		if matches := restoredTermPattern.FindAllSubmatch(log, -1); len(matches) > 0 {
+			term, err = strconv.ParseUint(string(matches[len(matches)-1][1]), 10, 64)
+		}
+		if err == nil && (term == 0 || term == previous) {
+			return errors.New("the log has no new term of a restored root group")
+		}
+		return err
+	})
+	return term
+}
+
+// A disk with a higher Raft term than the restored group's can win its elections.
+func TestRestoreWithEarlierClockRaisesRaftTerm(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.restoreBackup(c.takeBackup())
+	replaced := c.Client().GetDirectory()
+	server := c.GetPool().Get(replaced.CoordinatorAddresses[0])
+	replacedTerm := c.waitForRestoredTerm(0)
+	c.ApplyToNodes(c.WipeNode, c.coordinators...)
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+
+	// This is the request of a restore command whose clock is an hour behind, and which the gateway has answered.
+	directory, err := wire.NewDirectory(replaced.CoordinatorAddresses, replaced.Settings, nil)
+	c.Require(err)
+	directory.Version, directory.EpochTimeMs = replaced.Version+2, time.Now().UnixMilli()
+	c.WaitUntil(func() error {
+		_, err := wire.FinishRestore.Call(t.Context(), server, &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().Add(-time.Hour).UnixMilli()})
+		return err
+	})
+	var symptom error
+	if term := c.waitForRestoredTerm(replacedTerm); term <= replacedTerm {
+		symptom = fmt.Errorf("the restored root group has term %d, and the replaced one had %d", term, replacedTerm)
+	}
+	testutil.ExpectFailure(t, "A clock that goes back between two restores", symptom)
+}
