@@ -129,11 +129,17 @@ func appendTombstones(data []byte, records ...tombstoneRecord) []byte {
 }
 
 // syncFile makes every record so far durable.
-func (l *tombstoneLog) syncFile() (err error) {
+func (l *tombstoneLog) syncFile() error {
+	_, endIndex := l.listRecords(0, math.MaxInt)
+	return l.syncRecordsBefore(endIndex)
+}
+
+// syncRecordsBefore does no I/O if another call has synced up to endIndex, so a caller waits for at most two syncs.
+func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
-	if len(records) == 0 {
+	if len(records) == 0 || endIndex <= l.unsyncedIndex {
 		return nil
 	}
 	if l.fileRecordCount > 0 && l.fileRecordCount+len(records) < l.countRecords()+l.retainedCount {
