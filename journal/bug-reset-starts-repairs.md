@@ -10,5 +10,4 @@
 
 **Cost.** If all of a gateway's peers really leave at once, their departure counts only some seconds after a peer has connected again.
 
-**Open.** A partition between gateways still starts repairs (`TestPeersBehindPartitionAreUnknown`, an expected failure). To the leader it looks like the loss of a site, where
-holding the repairs back would risk data. No fix was built.
+A partition between gateways has [its own fix](bug-partition-starts-repairs.md).

@@ -1,10 +1,12 @@
 package presence
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -116,4 +118,16 @@ func TestPartitionEnds(t *testing.T) {
 		t.view.gateways.Store(&[]*gateway{t.near})
 		t.requireState(Offline, 1, 20)
 	})
+}
+
+func TestViewThatStartsDuringPartitionKeepsPeersUnknown(t *testing.T) {
+	view, gateways := newUnwatchedView(makeAddresses(2), nil)
+	test := &partitionTest{t, view, gateways[0], gateways[1]}
+	test.loseGateway(test.far)
+	test.reportPeers(test.near, true, 31, partitionTestPeerCount)
+	var symptom error
+	if state, _ := view.GetPeer(1); state == Offline {
+		symptom = errors.New("a peer that may be connected to the lost gateway is offline")
+	}
+	testutil.ExpectFailure(t, "a coordinator that starts during a partition between gateways starts repairs", symptom)
 }
