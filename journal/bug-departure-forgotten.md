@@ -7,7 +7,8 @@
 **Cause.** Only a peer's two home gateways could show it as offline. A departure that a third gateway reported, or that the homes had reported before they died, was ignored.
 
 **Fix.** The view remembers that a settled gateway reported the end of a peer's last link, until some gateway lists the peer again. The report is withdrawn if its
-gateway is lost within 2 s, because a gateway that stops also closes its links.
+gateway is lost within 2 s, because a gateway that stops also closes its links. A second tester showed that this restarted the repair storm after resets, which end
+links over a whole heartbeat interval. A gateway that starts to suspect its network therefore withdraws the reports of two intervals (`TestGatewayThatSuspectsItsNetworkWithdrawsDepartures`).
 
 **Still possible.** A peer that leaves together with both its homes, or whose departure a restarted coordinator did not see, is `unknown`.
 

@@ -9,6 +9,9 @@ directory. The gateway derived a network only for an empty label, while the poli
 **Fix.** A gateway has every gateway that lists another boot decide between the two (`ClaimIdentity`), at admission and whenever such a listing appears later. A refused
 peer stays with its home gateways. A directory with copies refuses another ID, and an invitation without a name if its identity file is lost. The gateway trims the label.
 
+**Not fixed.** Without the identity file the previous ID is unknown, so any personal invitation is accepted, and another name makes the copies count twice
+(`TestLostIdentityIsNotReplacedByAnotherName`, an expected failure). A fix must store the ID with the packs.
+
 Keeping the old ID under any valid invitation was rejected: whoever has a leaked personal invitation could then undo its expulsion.
 
 **Tests.** `TestOneBootPerIdentityAcrossGateways`, `TestYoungerBootIsClosedAfterPartition`, `TestRefusedDuplicateDialsNoFurtherGateway`,

@@ -12,6 +12,7 @@ A peer changes to any identity of its cluster that appears. The store finds retu
 
 A second model tester broke the first version of the fix: one bad sector took a read-only peer offline, a disk that was writable again accepted nothing while idle, the second late
 mount was ignored, and a search gave up on a holder that needed over 5 s for one chunk. `TestUnreadableReadOnlyDiskIsFailing` and `TestSearchWaitsForSlowSoleHolder` come from that.
+A third found that later reads then waited for the slow holder although a fast one had connected. The search now repeats every 5 s while a check runs (`TestSearchThatWaitsForSlowHolderFindsReturningOne`).
 
 **Tests.** `TestPeerStartsAndServesOnReadOnlyDisk`, `TestReadOnlyDiskServesItsReadableCopies`, `TestDriveThatIsMountedAfterStartIsUsed`, `TestReturnedPackIsFound`,
 `TestLocateListsPartlyDamagedCopy`, `TestFailedReadFindsHolderThatCatalogLacks` and `TestPackWithUnreadableIndexServesItsCopies`.

@@ -57,22 +57,31 @@ func newLocator(g *Gateway) *locator {
 	return &locator{gateway: g, searches: make(chan *search, maxQueuedSearches)}
 }
 
+// startSearch returns the claims of the next round, or nil if too many searches are queued.
+func (l *locator) startSearch(id crypt.FileID) <-chan claim {
+	pending := &search{id: id, claims: make(chan claim, maxClaims)}
+	select {
+	case l.searches <- pending:
+		return pending.claims
+	default:
+		return nil
+	}
+}
+
 // locateFile returns a location whose size a chunk has authenticated, or nil.
 func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 	ctx, cancel := context.WithTimeout(l.gateway.ctx, claimCheckTimeout)
 	defer cancel()
 	cacheVersion := shard.cacheVersion.Load()
-	pending := &search{id: key.id, claims: make(chan claim, maxClaims)}
-	select {
-	case l.searches <- pending:
-	default:
+	arrivals := l.startSearch(key.id)
+	if arrivals == nil {
 		return nil
 	}
 
 	var claims []claim
 	var verified *location
 	// Checks run beside each other, so that no slow claimant holds up another's claim.
-	arrivals, results, hedges := pending.claims, make(chan *location, maxClaims), time.NewTicker(claimHedgeDelay)
+	results, hedges := make(chan *location, maxClaims), time.NewTicker(claimHedgeDelay)
 	defer hedges.Stop()
 	arrivalTimer := time.NewTimer(searchTimeout)
 	defer arrivalTimer.Stop()
@@ -96,13 +105,17 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 		case next, ok := <-arrivals:
 			if !ok {
 				arrivals = nil
-			} else if !shard.isDeleted(&location{File: fetch.File{ID: key.id, VolumeID: next.volumeID, Generation: next.generation}}) {
+			} else if len(claims) < maxClaims && !slices.Contains(claims, next) && !shard.isDeleted(&location{File: fetch.File{ID: key.id, VolumeID: next.volumeID, Generation: next.generation}}) {
 				claims = append(claims, next)
 			}
 		case result := <-results:
 			verified, runningCount = cmp.Or(verified, result), runningCount-1
 		case <-arrivalTimer.C:
-			arrivals = nil
+			// Later reads share this search, so it must find a holder that connects during a slow check.
+			if arrivals = nil; verified == nil && runningCount > 0 {
+				arrivals = l.startSearch(key.id)
+				arrivalTimer.Reset(searchTimeout)
+			}
 		case <-hedges.C:
 			isHedgeDue = true
 		case <-ctx.Done():

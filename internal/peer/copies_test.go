@@ -2,6 +2,8 @@ package peer
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -130,6 +132,30 @@ func TestDirectoryWithCopiesKeepsItsPeerID(t *testing.T) {
 	replacement, _ := c.invite()
 	startPeer(t, directory, replacement)
 	testutil.RequireNoError(t, g.readCopy())
+}
+
+func TestLostIdentityIsNotReplacedByAnotherName(t *testing.T) {
+	directory, c := t.TempDir(), newFakeCluster(t, 1)
+	shared, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
+	g, stop := startStagedPeer(t, c, directory, shared)
+	g.activateCopy()
+	stop()
+	c.waitForLinks()
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, IdentityFileName)))
+	personal, _ := c.invite()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- runPeer(ctx, directory, personal) }()
+	var symptom error
+	testutil.WaitUntil(t, "the peer has enrolled or was refused", func() bool {
+		if _, err := readEnrollment(directory); err == nil {
+			symptom = errors.New("the directory has its copies and a new peer ID")
+		}
+		return symptom != nil || len(result) > 0
+	})
+	cancel()
+	<-result
+	testutil.ExpectFailure(t, "a peer that lost its identity file keeps its copies under any personal invitation's ID", symptom)
 }
 
 func TestRefusedDuplicateDialsNoFurtherGateway(t *testing.T) {

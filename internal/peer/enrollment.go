@@ -179,7 +179,8 @@ func (d *daemon) checkSameIdentity(next *enrollment) error {
 		return nil
 	}
 	if stored == nil {
-		return fmt.Errorf("data directory %s has copies but no %s; restore that file, ask the archive for an invitation with the peer's name, or use an empty directory",
+		return fmt.Errorf("data directory %s has copies but no %s; restore that file or use an empty directory. "+
+			"Only if the peer was invited by name, an invitation with that name works too",
 			d.directory, IdentityFileName)
 	}
 	expected := "without a name"

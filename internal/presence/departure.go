@@ -18,10 +18,15 @@ func (v *View) hasDeparted(peerID uint64) bool {
 	return isFound
 }
 
-// forgetUnconfirmedDepartures is called when g stops being settled.
-func (v *View) forgetUnconfirmedDepartures(g *gateway) {
+// forgetUnconfirmedDepartures is called when g changes from settled to next.
+func (v *View) forgetUnconfirmedDepartures(g *gateway, next observation) {
+	window := departureConfirmationTime
+	if next == observationUnsettled {
+		// The gateway suspects its network. Each link failed at its next heartbeat, and the suspicion followed the last.
+		window = max(window, 2*time.Duration(v.heartbeatInterval.Load()))
+	}
 	for peerID, value := range v.departures.Range {
-		if report := value.(departure); report.gateway == g && time.Since(report.time) < departureConfirmationTime {
+		if report := value.(departure); report.gateway == g && time.Since(report.time) < window {
 			v.departures.Delete(peerID)
 		}
 	}

@@ -131,3 +131,20 @@ func TestViewThatStartsDuringPartitionKeepsPeersUnknown(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "a coordinator that starts during a partition between gateways starts repairs", symptom)
 }
+
+func TestGatewayThatSuspectsItsNetworkWithdrawsDepartures(t *testing.T) {
+	runPartitionTest(t, "LinksEndOverOneInterval", func(t *partitionTest) {
+		const interval = 20 * time.Second
+		t.view.heartbeatInterval.Store(int64(interval))
+		for _, lastID := range []uint64{10, partitionTestPeerCount} {
+			t.reportPeers(t.near, false, 1, lastID)
+			t.reportPeers(t.far, false, 1, lastID)
+			time.Sleep(interval * 3 / 5)
+		}
+		for _, g := range []*gateway{t.near, t.far} {
+			returned := []*wire.PeerPresence{{PeerId: partitionTestPeerCount, Online: true}}
+			t.view.applyUpdate(g, observationUnsettled, &wire.WatchPresenceResponse{Snapshot: true, Peers: returned})
+		}
+		t.requireState(Unknown, 1, partitionTestPeerCount-1)
+	})
+}

@@ -148,7 +148,7 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	if previous == observationSettled {
 		if next != previous {
-			v.forgetUnconfirmedDepartures(g)
+			v.forgetUnconfirmedDepartures(g, next)
 		}
 		g.observation.Store(uint32(next))
 	}
