@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/liveness"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -21,12 +22,12 @@ func (d *daemon) getIdentity(context.Context, *wire.Empty) (*wire.GatewayIdentit
 	return &wire.GatewayIdentity{AdvertisedAddress: d.config.AdvertiseAddress, InstanceId: d.instanceID}, nil
 }
 
-// identifyGateway reports whether this gateway or another answers at address. Both are false without an answer.
-func (d *daemon) identifyGateway(ctx context.Context, address string) (isSelf, isForeign bool) {
+// identifyGateway reports whether this gateway or another is server. Both are false without an answer.
+func (d *daemon) identifyGateway(ctx context.Context, server link.Caller) (isSelf, isForeign bool) {
 	ctx, cancel := context.WithTimeout(ctx, aliasCheckInterval)
 	defer cancel()
-	identity, err := wire.GetGatewayIdentity.Call(ctx, d.pool.Get(address), &wire.Empty{})
-	if identity.GetInstanceId() == d.instanceID {
+	answer, err := wire.GetGatewayIdentity.Call(ctx, server, &wire.Empty{})
+	if answer.GetInstanceId() == d.instanceID {
 		return true, false
 	}
 	return false, err == nil || liveness.IsResponse(err) && link.GetCode(err) == link.CodeInvalid
@@ -35,8 +36,11 @@ func (d *daemon) identifyGateway(ctx context.Context, address string) (isSelf, i
 // verifyAdvertisedAddress waits until a server answers at the advertised address or ctx ends. It fails if that is
 // another server, because deletes and revocations would then not wait for this gateway.
 func (d *daemon) verifyAdvertisedAddress(ctx context.Context) error {
+	// Nothing else calls this address, so its connection is not kept.
+	pool := link.NewPool(identity.NewAuthority(d.config.Cluster.Key).NewClientTLS())
+	defer pool.Close()
 	for ; ctx.Err() == nil; syncutil.Sleep(ctx, aliasCheckInterval) {
-		isSelf, isForeign := d.identifyGateway(ctx, d.config.AdvertiseAddress)
+		isSelf, isForeign := d.identifyGateway(ctx, pool.Get(d.config.AdvertiseAddress))
 		if isForeign {
 			return fmt.Errorf("another server answers at the advertised address %s; pass an --advertise-address that leads only to this gateway", d.config.AdvertiseAddress)
 		}
@@ -76,7 +80,7 @@ func (d *daemon) removeAliases(ctx context.Context) {
 
 // removeIfAlias reports whether another gateway answered at address.
 func (d *daemon) removeIfAlias(ctx context.Context, address string) (isForeign bool) {
-	isSelf, isForeign := d.identifyGateway(ctx, address)
+	isSelf, isForeign := d.identifyGateway(ctx, d.pool.Get(address))
 	if !isSelf {
 		return isForeign
 	}
