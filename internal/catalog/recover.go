@@ -60,6 +60,9 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	for _, copies := range command.Copies {
 		t.applyCopyUpdate(volume, &catalogpb.CopyUpdate{PeerId: copies.PeerId, Listed: []byte(decided.Intersect(seqset.Set(copies.Generations)))})
 	}
+	if len(command.RemovedFiles) > 0 || outcome.RecoveredCount+outcome.MergedCount > 0 {
+		t.shard.nextRecoveryCount++
+	}
 	return Result{Recovery: outcome}
 }
 

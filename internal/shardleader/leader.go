@@ -84,8 +84,6 @@ type Leader struct {
 	history       *historyMonitor
 	witnesses     *witnessTable
 	status        atomic.Pointer[wire.ShardStatus]
-	// recoveryCount counts the commands of holdfast recover that may have changed which generations are live.
-	recoveryCount atomic.Uint64
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
 	// replacements merges the evictions that uploads of one file wait for.

@@ -32,9 +32,6 @@ func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeR
 	}
 	l.history.beginTerm(ctx)
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
-	if err == nil && (len(request.RemovedFiles) > 0 || result.Recovery.RecoveredCount+result.Recovery.MergedCount > 0) {
-		l.recoveryCount.Add(1)
-	}
 	if err == nil && result.Recovery.RecoveredCount > 0 && !l.Shard.GetMeta().History.GetMayLackFiles() {
 		// The operator found the files before this leader did.
 		err = l.history.recordRollback(ctx, nil)

@@ -35,7 +35,7 @@ func (l *Leader) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopie
 
 // getTombstoneVersion returns the value of wire.WatchDeletesResponse.
 func (l *Leader) getTombstoneVersion() uint64 {
-	return l.history.termID + l.recoveryCount.Load() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
+	return l.history.termID + l.Shard.GetRecoveryCount() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
 }
 
 // describeUnrecordedCopies completes the response to a delete by hash with the copies that no logged delete covers:

@@ -1339,7 +1339,7 @@ type WatchDeletesResponse struct {
 	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// An encoded HistoryPosition.
 	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
-	// It changes with each term and rollback, and whenever holdfast recover changes the shard. Tombstones may then be missing or wrong.
+	// It changes with each term and rollback, and whenever holdfast recover changes the shard or an upload recovers a copy. Tombstones may then be missing or wrong.
 	TombstoneVersion uint64 `protobuf:"fixed64,60,opt,name=tombstone_version,json=tombstoneVersion,proto3" json:"tombstone_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
