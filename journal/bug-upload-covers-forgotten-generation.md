@@ -20,6 +20,6 @@ The exception is a delete by hash since the rollback, which applies to those too
 **Tests.** `TestAbortedUploadDoesNotCoverForgottenGeneration` in `internal/catalog`, and `TestUploadOfFileDeletedByRecoveryWaitsUntilHolderExpires` in `internal/shardleader`.
 `TestContentWithoutForgottenGenerationReturnsToItsVolume` guards the availability of other uploads.
 
-**Cost.** Content that `recover` deleted gets 503 for a new upload until each of its holders has confirmed the removal or expired.
+**Cost.** Content that `recover` deleted gets 503 for a new upload until its holders have confirmed the removal or expired, except for [`spare` offline ones](bug-offline-holder-refuses-upload-after-recover.md).
 
 **Still open.** If a history is confirmed although it was rolled back, because [no witness answers](bug-removals-before-detection.md), such an upload still returns.

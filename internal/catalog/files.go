@@ -73,18 +73,26 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 	if HasGeneration(file) {
 		return Result{File: file}
 	}
-	volumeID, previousGeneration := command.VolumeId, uint64(0)
+	volumeID := command.VolumeId
+	// previousPeerIDs are the holders that have yet to remove the content's last generation.
+	var previousPeerIDs []uint64
 	previous := t.getVolume(file.VolumeId)
 	isExcluded, err := IsExcludedFromVolume(t.batch, t.meta, previous, command.FileId, file)
 	switch t.fail(err); {
 	case previous == nil:
 	case isExcluded:
-		if slotCount := t.countRestoredSlots(previous, file.Generation); slotCount > 0 {
+		previousPeerIDs = t.listRestoredSlots(previous, file.Generation)
+		if len(previousPeerIDs) > 0 && !t.canTransferSlots(previous, file.Generation, previousPeerIDs, command) {
 			return reject(link.CodeUnavailable,
-				"%d peers may have copies of this content from before the catalog's rollback; run holdfast recover when they are online", slotCount)
+				"%d peers may have copies of this content from before the catalog's rollback; run holdfast recover when they are online", len(previousPeerIDs))
 		}
 	case previous.countUnremoved(file.Generation) > 0:
-		volumeID, previousGeneration = file.VolumeId, file.Generation
+		volumeID = file.VolumeId
+		for _, holder := range previous.Holders {
+			if holder.Unremoved.Contains(file.Generation) {
+				previousPeerIDs = append(previousPeerIDs, holder.PeerID)
+			}
+		}
 	}
 	if t.getVolume(volumeID) == nil {
 		if result := t.createVolume(volumeID, command.PeerIds); result.Err != nil {
@@ -92,10 +100,15 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		}
 	}
 	volume := t.editVolume(volumeID)
+	for _, peerID := range previousPeerIDs {
+		if volume.FindPeer(peerID) == nil {
+			volume.addHolder(peerID, HolderActive).Unreserved = volume.ListFiles()
+		}
+	}
 	t.skipEarlierGenerations(volume)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
-	t.assignSlots(volume, previousGeneration, command)
+	t.assignSlots(volume, previousPeerIDs, command)
 	file = &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
 		Generation: volume.LastGeneration, SealedSize: command.SealedSize,

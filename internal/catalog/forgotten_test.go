@@ -128,3 +128,41 @@ func TestContentWithoutForgottenGenerationReturnsToItsVolume(t *testing.T) {
 		})
 	}
 }
+
+func TestOfflineHoldersKeepSlotsInAnotherVolume(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	file := s.uploadTo(1, 0)
+	s.restoreAndBeginTerm()
+	s.recoverTombstone(file)
+	s.confirmRemoval(file, 1)
+	s.openVolume()
+	volumeID := s.volumeIDs[len(s.volumeIDs)-1]
+	beginUpload := func(offlinePeerIDs ...uint64) Result {
+		return s.execute(&catalogpb.BeginUpload{
+			FileId: makeFileID(1), SealedSize: 100, VolumeId: volumeID, PeerIds: []uint64{4, 5, 6}, TargetCount: 3, OfflinePeerIds: offlinePeerIDs,
+		})
+	}
+	if result := beginUpload(2, 3); link.GetCode(result.Err) != link.CodeUnavailable {
+		t.Fatalf("with 2 offline holders, the upload returned {%v} and %v; expected a refusal at the limit of %d", result.File, result.Err, testCopyLimit)
+	}
+	s.confirmRemoval(file, 2)
+	if result := beginUpload(); link.GetCode(result.Err) != link.CodeUnavailable {
+		t.Fatalf("with an online holder, the upload returned {%v} and %v; expected a refusal", result.File, result.Err)
+	}
+	// The second round returns to the volume of the first.
+	for round := range 2 {
+		result := beginUpload(3)
+		if result.Err != nil || result.File.VolumeId != volumeID {
+			t.Fatalf("upload %d returned {%v} and %v; expected volume %d", round, result.File, result.Err, volumeID)
+		}
+		added := s.execute(&catalogpb.AddHolder{VolumeId: volumeID, PeerId: 7, Generations: []byte(seqset.Of(result.File.Generation))})
+		if link.GetCode(added.Err) != link.CodeFull {
+			t.Fatalf("after upload %d, a fourth new holder got %v; expected %v", round, added.Err, link.CodeFull)
+		}
+		s.execute(&catalogpb.AbortUpload{VolumeId: volumeID, Generation: result.File.Generation})
+	}
+	if s.recoverFile(file.VolumeId, 1, file.Generation+1, 1, 2, 3); !s.isCommitted(1) {
+		t.Error("the forgotten generation was not recovered")
+	}
+}

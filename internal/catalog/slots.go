@@ -86,15 +86,15 @@ func (v *Volume) giveSlots(holder *Holder, files seqset.Set) {
 	}
 }
 
-// assignSlots distributes the slots of a volume's last generation. The holders that have yet to remove
-// previousGeneration, which had the same content or is 0, have a copy already.
-func (t *shardTransaction) assignSlots(volume *Volume, previousGeneration uint64, command *catalogpb.BeginUpload) {
+// assignSlots distributes the slots of a volume's last generation. previousPeerIDs have yet to remove
+// an earlier generation of the same content, so they have a copy already.
+func (t *shardTransaction) assignSlots(volume *Volume, previousPeerIDs []uint64, command *catalogpb.BeginUpload) {
 	freeCount, targetCount := int(t.meta.CopyLimit), int(cmp.Or(command.TargetCount, t.meta.CopyLimit))
 	for _, hasContent := range [...]bool{true, false} {
 		for index := range volume.Holders {
 			holder := &volume.Holders[index]
 			switch isOnline := !slices.Contains(command.OfflinePeerIds, holder.PeerID); {
-			case holder.Unremoved.Contains(previousGeneration) != hasContent:
+			case slices.Contains(previousPeerIDs, holder.PeerID) != hasContent:
 			case holder.State == HolderExpired && command.TargetCount == 0:
 			case hasContent && (!isOnline || holder.State == HolderExpired):
 				// The slot only counts the old copy, so it is evicted from the start. That order removes earlier generations too.

@@ -2,10 +2,12 @@ package catalog
 
 // The order to remove a generation covers the file's lower generations in the volume. Content whose generation precedes a
 // rollback may have been acknowledged, or uploaded again, in the lost history. So it must not return to its volume, where
-// an abort or the delete of its last name would remove that copy. Another volume would not count its slots, so uploads
-// are refused while a holder has one. If the generation was pending or being removed, the record keeps only its location.
+// an abort or the delete of its last name would remove that copy. A holder's slot is transferred to the upload's
+// volume, or else the upload is refused.
+// If the generation was pending or being removed, the record keeps only its location.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,19 +56,29 @@ func (t *shardTransaction) markUnfinished(fileID []byte, file *catalogpb.FileRec
 	}
 }
 
-// countRestoredSlots counts the unexpired holders that may have a copy of a generation from before a rollback.
+// listRestoredSlots returns the peers of the unexpired holders that may have a copy of a generation from before a rollback.
 // An inventory ends the slot of an unknown generation, because recovery records the copy if there is one.
-func (t *shardTransaction) countRestoredSlots(volume *Volume, generation uint64) (count int) {
-	if !volume.Unknown.Contains(generation) {
-		return volume.countUnremoved(generation)
-	}
+func (t *shardTransaction) listRestoredSlots(volume *Volume, generation uint64) (peerIDs []uint64) {
 	for _, holder := range volume.Holders {
-		hasSlot := holder.State != HolderExpired && !holder.Unreserved.Contains(generation)
-		if hasSlot && t.meta.History.GetMayLackFiles() && !t.read(makeKey(prefixInventoried, holder.PeerID), &wire.Empty{}) {
-			count++
+		hasSlot := holder.Unremoved.Contains(generation)
+		if volume.Unknown.Contains(generation) {
+			hasSlot = !holder.Unreserved.Contains(generation) && t.meta.History.GetMayLackFiles() &&
+				!t.read(makeKey(prefixInventoried, holder.PeerID), &wire.Empty{})
+		}
+		if hasSlot && holder.State != HolderExpired {
+			peerIDs = append(peerIDs, holder.PeerID)
 		}
 	}
-	return count
+	return peerIDs
+}
+
+// canTransferSlots reports whether the volume of command can count the slots that peerIDs have of a generation in previous.
+// A returning peer confirms its orders in the two volumes separately. So the generation must be dead, the peers offline,
+// and no initial copy may depend on a transferred slot being freed.
+func (t *shardTransaction) canTransferSlots(previous *Volume, generation uint64, peerIDs []uint64, command *catalogpb.BeginUpload) bool {
+	isOnline := func(peerID uint64) bool { return !slices.Contains(command.OfflinePeerIds, peerID) }
+	return !previous.Unknown.Contains(generation) && !slices.ContainsFunc(peerIDs, isOnline) &&
+		len(peerIDs)+int(command.TargetCount) <= int(t.meta.CopyLimit)
 }
 
 // killRestoredUpload orders the removal of a tombstone's generation if it was pending at the rollback, so that each
