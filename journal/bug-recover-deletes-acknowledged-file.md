@@ -29,7 +29,8 @@ the delete. So the leader reads a peer's marks before it orders the removal of a
 unknown again, and `recover` records it. Deletes that follow the rollback carry the current number, which no mark outdates.
 
 A second model tester found that a copied name kept a file of which no copy existed, under a generation that its holders refuse, so that it could not be uploaded again.
-`recover` now deletes such a record once every holder is known to lack the file, and reports its names as dangling (`TestTombstonesDeleteNamedFileOnlyOnceNoHolderHasIt`).
+Deleting such a record once every recorded holder lacks the file was tried and undone: a third tester lost every copy that way, on holders that a second restore had forgotten, and got 404
+while the holders' drives were away (`TestTombstonesKeepNamedFileThatNoRecordedHolderHas`). The fix left to try gives an upload a new generation when no holder has the old one.
 
 | Rejected | Reason |
 | --- | --- |
@@ -49,4 +50,4 @@ A deleted file stays if it had a number and fewer than two holders have the dele
 **Still open, by the code.** After a *second* rollback only the peers' marks remain, and a mark is sent once. There is none if the leader stopped right after its answer
 without a known rollback, or if a copy or move ran while no peer was online, unless `recover` ran before the second rollback.
 
-Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target` (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).
+Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target`, or 503 in a cluster with too few other peers. So does a kept file without a copy (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).

@@ -6,9 +6,6 @@ package catalog
 // have the latest. The peers get the number at once, because this history may be lost too.
 
 import (
-	"slices"
-	"time"
-
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -96,14 +93,4 @@ func mayBeAcknowledgedAfterDelete(file *catalogpb.FileRecord, command *wire.Reco
 		return file.IsReacknowledged
 	}
 	return command.Marks[file.Generation].GetDeleted() < file.Acknowledgement
-}
-
-// hasNoCopyToKeep reports whether a file was acknowledged after the last rollback, so that the shard knows its holders,
-// and none has it. Its record would only give every upload a generation that the tombstones' peers refuse.
-func (t *shardTransaction) hasNoCopyToKeep(volume *Volume, file *catalogpb.FileRecord, command *wire.RecoverVolumeRequest) bool {
-	mayHaveCopy := func(holder Holder) bool {
-		return !holder.Missing.Contains(file.Generation) || holder.Corrupt.Contains(file.Generation)
-	}
-	return t.hasCatalogVersion3() && file.Acknowledgement > computeGenerationBase(time.UnixMilli(t.meta.History.GetRollbackTimeMs())) &&
-		t.meta.History.GetRollbackTimeMs() != 0 && !slices.ContainsFunc(volume.Holders, mayHaveCopy) && countWitnesses(command.Copies, file.Generation) == 0
 }

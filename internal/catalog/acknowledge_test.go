@@ -111,7 +111,8 @@ func TestUnconfirmedCopyIsRecordedAfterRecoveryHasEnded(t *testing.T) {
 	}
 }
 
-func TestTombstonesDeleteNamedFileOnlyOnceNoHolderHasIt(t *testing.T) {
+// A holder's drive can return, and a lost history can have other holders.
+func TestTombstonesKeepNamedFileThatNoRecordedHolderHas(t *testing.T) {
 	s := openHistoryShard(t)
 	defer s.close()
 	file := s.uploadTo(1, 0)
@@ -125,7 +126,7 @@ func TestTombstonesDeleteNamedFileOnlyOnceNoHolderHasIt(t *testing.T) {
 		loss := &catalogpb.CopyUpdate{VolumeId: file.VolumeId, PeerId: holder.PeerID, Lost: []byte(seqset.Of(file.Generation))}
 		s.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{loss}})
 	}
-	if s.applyTombstones(file, &wire.MarkSummary{}); s.isCommitted(1) {
-		t.Fatal("a file without a copy keeps the generation that its holders refuse")
+	if s.applyTombstones(file, &wire.MarkSummary{}); !s.isCommitted(1) {
+		t.Fatal("the file was deleted because its recorded holders lack it")
 	}
 }

@@ -185,15 +185,8 @@ func (t *shardTransaction) readCoveredFile(volume *Volume, tombstone *wire.FileE
 // deleteInheritedFile deletes a covered file, with its references, unless it may have been acknowledged since.
 func (t *shardTransaction) deleteInheritedFile(volume *Volume, tombstone *wire.FileEntry, command *wire.RecoverVolumeRequest) bool {
 	file := t.readCoveredFile(volume, tombstone)
-	if file == nil {
+	if file == nil || mayBeAcknowledgedAfterDelete(file, command) {
 		return false
-	}
-	if mayBeAcknowledgedAfterDelete(file, command) {
-		if !t.hasNoCopyToKeep(volume, file, command) {
-			return false
-		}
-		// A marked copy that this history does not know can still reopen the generation.
-		file.Acknowledgement = 0
 	}
 	for _, key := range t.listReferenceKeys(tombstone.FileId) {
 		t.remove(key)
