@@ -23,7 +23,7 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | `httpheader` `TestIsPlayerRange` | Requests have the `Accept-Encoding` of Chromium's media element. | Yes: it also shortened Chromium's downloads. | Stricter. No row was removed, and six cases were added. |
 | `hub` `TestObsoleteDataLinkIsClosed/restart` | The old boot's second link is paused. | Yes: it had two live processes, not a restart. | As strict. Run without the new boot ID it fails, so the pause does not close the link. |
 | `presence` `TestViewMatchesModel` | A reported departure outlasts the home gateways. | Yes: such a peer counted for ever. | As strict. The model follows the code's rule, and `TestDepartureOutlastsLossOfHomeGateways` checks that rule on fixed cases. |
-| `shardleader` mock peers | They can be full, slow or damaged, check order tokens, and answer `not_found` for an absent file. | They were more lenient than real peers. | Stricter. No limit, seed or rule of the oracle changed. |
+| `shardleader` mock peers | They can be full, slow or damaged, fail proofs, check order tokens, and answer `not_found` for an absent file. | They were more lenient than real peers. | Stricter. No limit, seed or rule of the oracle changed. |
 | `lab/check` player requests | They have mpv's user agent. | Without it no range is shortened. | As strict. The planted bug `PlayerLengthIgnoresOwner` is found. |
 | `lab/check` planted duplicates and failed name changes | They also disable the new fences. | The fences masked them. | As strict. All three are found. |
 | `lab/check` planted `DeletedCopiesStay` and `DiskCacheIsTrusted` | None, but the product's lines changed. | | **Broken.** The first had no effect, and the second failed reads instead of returning wrong bytes. Both are planted again, and found. |
@@ -32,7 +32,7 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 
 | Kind | Files |
 | --- | --- |
-| A new signature, or a moved helper | `e2e/names_test.go`, `e2e/dashboard_test.go`, `pack/fuzz_test.go` |
+| A new signature, a longer message or a moved helper | `e2e/names_test.go`, `e2e/dashboard_test.go`, `httpapi/fixture_test.go`, `pack/fuzz_test.go` |
 | A new ability of a mock or fixture | `hub/fixture_test.go`, `localcluster/fake_test.go`, `pack/memory_test.go`, `peer/gateway_test.go` |
 | Reserved ports; one more forbidden import | `e2e/membership_test.go`, `e2e/imports_test.go` |
 | Added tests only | The other changed files |
@@ -49,5 +49,5 @@ These changes had no second reader.
 | `write-limit`, `operator`, `crash` | Each has a planted bug. | Each was found in one run. |
 | An empty slot after a deleted copy | Seeds 586 and 1494 run in `make test`. | With the fix removed, they passed in two runs, so they no longer reach the bug. `TestSlotThatCountsDeletedCopyEndsWithItsRemoval` fails then. |
 
-Twelve seeds (8000 to 8007 and 8010 to 8013; 4.0 million requests, 11 rollbacks) had no violation of these rules or any other. Eight of them ran with a narrowed exemption
-for refusals after a rollback, which no read used.
+Twenty seeds (8000 to 8007, 8010 to 8013, 8020 to 8023 and 8040 to 8043; 6.4 million requests, at least 23 rollbacks) had no violation of these rules or any other. Eight of them ran with a narrowed exemption
+for refusals after a rollback, which no read used. One full run of the planted bugs found all 30.
