@@ -28,6 +28,19 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | `lab/check` planted duplicates and failed name changes | They also disable the new fences. | The fences masked them. | As strict. All three are found. |
 | `lab/check` planted `DeletedCopiesStay` and `DiskCacheIsTrusted` | None, but the product's lines changed. | | **Broken.** The first had no effect, and the second failed reads instead of returning wrong bytes. Both are planted again, and found. |
 
+## Newer tests that were changed again
+
+| Test | Change | Was the old one wrong? | Verdict |
+| --- | --- | --- | --- |
+| `shardleader` `TestSufficientWitnesses` | Three of four gateways confirm after the timeout, although two have no position. | Yes: one dead gateway blocked the confirmation for good. | The rule is looser, and the test is as exact. `TestGatewaysWithoutPositionsAwaitPeers` requires the peers' reports in that case. |
+| `hub` `TestPeersBehindPartitionAreUnknown` | An ordinary test, which requires `Unknown` | It was an expected failure. | Stricter |
+| `e2e/recovery` `TestUndetectedAcknowledgementOutlastsSecondRollback` | An ordinary test, which waits for a mark on a holder | It was an expected failure. | Stricter in its result. It does not cover a restore before that mark arrives, which the acknowledgement does not await. |
+| `catalog` `TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback` | A mark is required before the detection too. | Yes: it required none. | Stricter |
+| `catalog` `TestTombstonesKeepNamedFileThatNoRecordedHolderHas` | The record stays. | Yes: deleting it lost copies on forgotten holders. | As strict |
+| `shardleader` `TestUploadOfFileDeletedByRecoveryWaitsUntilHolderExpires` | Two holders are offline, not one. | Yes: it required a refusal within the copy limit. | As strict. A new test requires success with one. |
+| `gateway` `TestRolledBackCatalogDoesNotHideLaterGeneration` | Its first read must succeed. | Yes: a failed read must search the peers. | Stricter |
+| `e2e/revocations` `TestPutThatBeganBeforeRevocationDoesNotCommit` | It also covers an upload by hash. | No | Stricter |
+
 ## No effect on an assertion
 
 | Kind | Files |
