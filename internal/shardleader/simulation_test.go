@@ -96,9 +96,13 @@ type layout struct {
 	target, spare         uint32
 }
 
+// delegateSimulation may run the test elsewhere, and then does not return.
+var delegateSimulation = func(*testing.T) {}
+
 func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 	t.Helper()
 	t.Parallel()
+	delegateSimulation(t)
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}})
 	if err != nil {
 		t.Fatal(err)
