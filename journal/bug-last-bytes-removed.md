@@ -53,3 +53,6 @@ A peer of an earlier release checks no token, and neither can one whose clock st
 **Cost.** One small call before each order, and three more if it has no fresh verification. A repeated order reads a remaining copy again, limited to 64 KiB/s for each volume of a
 holder that keeps failing. A peer of release 1 cannot list damaged copies, so its drop reads the volume back even after a wipe. An excess lasts
 while its evicted copies are the only reachable ones.
+
+**Open.** The proof that ends a read-back also fails on a pack that can be read but not synced. Nothing records that, so the copy still counts, and a leave that depends on it makes
+no new copy (`TestLeavePassesOverHolderThatFailsItsProof`, an expected failure; found by a model tester). The proof stays, because without it a last copy was removed.

@@ -1,19 +1,20 @@
-# A partition between two sites started repairs
+# A partition between two sites starts repairs (open)
 
 **Found by** a model tester, who confirmed an admitted limit on real processes.
 
 **Symptom.** For 40 s, the coordinator, one gateway and 6 peers were cut off from the other gateway and 18 peers. 89 of 120 files were copied, although every holder was online.
 A partition longer than `departure_timeout` also exceeded the copy limit.
 
-**Cause.** A peer was offline as soon as one settled home gateway lacked it, even if a lost gateway could still have it.
+**Cause.** A peer is offline as soon as one settled home gateway lacks it, even if a lost gateway could still have it. The loss of that site looks the same.
 
-**Fix.** No exact one exists, because the loss of that site looks the same. A coordinator's view now collects the peers that lose their last link within six heartbeat intervals of
-a gateway's loss. They are unknown while they are at least eight, and a quarter of those that were online. That ends when the gateway is settled again or removed, or after 12 hours of real time.
+**Tried and undone** (`34f4a90`). Peers that lost their last link within six heartbeat intervals of a gateway's loss were unknown for up to 12 hours, if they were at least eight
+and a quarter of those online. That stopped the repairs of a clean partition. A second model tester then found that:
 
-**Tests.** `TestPeersBehindPartitionAreUnknown` in `internal/hub`; `TestPeersThatVanishWithGatewayAreUnknown` and `TestPartitionEnds` in `internal/presence`.
+- after an outage of all gateways from which one did not return, peers that had left meanwhile stayed unknown, and a file with one copy was not repaired;
+- after the real loss of a site, `peer leave` waited for the dead holders;
+- a reconnection of 0.4 s, or a partition soon after a gateway's restart, still started the repairs.
 
-**Costs.** After the real loss of a gateway with that many peers, their files are repaired up to 12 hours later, however few copies remain, unless `gateways remove` runs.
-With eight or more peers online, any departure in the six intervals (30 s) after a gateway's loss counts only at their end.
+Files that keep one copy for 12 hours are worse than needless copies. Another attempt must drop a set that was collected while no peer was online, and must not delay releases
+or files below three copies.
 
-**Still open.** A smaller or longer partition starts repairs. So does a coordinator that starts during one, because it never saw the peers vanish
-(`TestViewThatStartsDuringPartitionKeepsPeersUnknown`, an expected failure).
+**Test.** `TestPeersBehindPartitionAreUnknown`, an expected failure.

@@ -33,7 +33,6 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | Test | Change | Was the old one wrong? | Verdict |
 | --- | --- | --- | --- |
 | `shardleader` `TestSufficientWitnesses` | Three of four gateways confirm after the timeout, although two have no position. | Yes: one dead gateway blocked the confirmation for good. | The rule is looser, and the test is as exact. `TestGatewaysWithoutPositionsAwaitPeers` requires the peers' reports in that case. |
-| `hub` `TestPeersBehindPartitionAreUnknown` | An ordinary test, which requires `Unknown` | It was an expected failure. | Stricter |
 | `e2e/recovery` `TestUndetectedAcknowledgementOutlastsSecondRollback` | An ordinary test, which waits for a mark on a holder | It was an expected failure. | Stricter in its result. It does not cover a restore before that mark arrives, which the acknowledgement does not await. |
 | `catalog` `TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback` | A mark is required before the detection too. | Yes: it required none. | Stricter |
 | `catalog` `TestTombstonesKeepNamedFileThatNoRecordedHolderHas` | The record stays. | Yes: deleting it lost copies on forgotten holders. | As strict |

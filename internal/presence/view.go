@@ -3,7 +3,6 @@
 // A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
 // only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
 // last link. Every other case is Unknown, so a failure of the archive's own machines never looks like a mass departure.
-// So are many peers that vanish together with a gateway; see partition.go.
 //
 // All methods are safe for concurrent use. Reading the view takes no lock.
 package presence
@@ -162,7 +161,7 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 		if links := v.getLinks(peerID); len(links) > 0 {
 			return Online, links[len(links)-1].presence
 		}
-		if state := v.classifyAbsentPeer(peerID); v.observationVersion.Load() == version && len(v.getLinks(peerID)) == 0 {
+		if state := v.classifyAbsentPeer(peerID); v.observationVersion.Load() == version {
 			return state, nil
 		}
 	}
@@ -170,7 +169,7 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 
 func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
-	if !v.hasOnlinePeers.Load() || v.isBehindPartition(peerID) {
+	if !v.hasOnlinePeers.Load() {
 		return state
 	}
 	if v.hasDeparted(peerID) {

@@ -47,8 +47,6 @@ type gateway struct {
 	peerIDs      map[uint64]struct{}
 	cancel       context.CancelFunc
 	done         chan struct{}
-	// partition is nil unless peers may be cut off together with this gateway.
-	partition atomic.Pointer[partition]
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -143,9 +141,6 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	v.linkCount += len(g.peerIDs)
 
-	if next == observationLost && (previous == observationSettled || previous == observationUnsettled) {
-		v.beginPartition(g)
-	}
 	if previous == observationSettled {
 		if next != previous {
 			v.forgetUnconfirmedDepartures(g, next)
@@ -157,14 +152,9 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	changedPeerIDs := make([]uint64, 0, len(changes))
 	for peerID, presence := range changes {
-		links := v.getLinks(peerID)
-		hadLink := len(links) > 0
-		if len(links) == 1 && links[0].gateway == g && !presence.GetOnline() {
-			v.addToPartitions(peerID)
-		}
+		hadLink := len(v.getLinks(peerID)) > 0
 		if v.setLink(peerID, g, presence); len(v.getLinks(peerID)) > 0 {
 			v.departures.Delete(peerID)
-			v.removeFromPartitions(peerID)
 		} else if hadLink && !response.Snapshot && next == observationSettled {
 			v.departures.Store(peerID, departure{g, time.Now()})
 		}
@@ -177,7 +167,6 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		v.hasOnlinePeers.Store(v.linkCount > 0)
 		v.observationVersion.Add(1)
 	}
-	v.endDisprovedPartitions()
 	return changedPeerIDs
 }
 

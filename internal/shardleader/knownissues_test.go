@@ -45,3 +45,18 @@ func TestEmptySlotOfDepartedHolderEvictsNoCopy(t *testing.T) {
 	})
 	testutil.ExpectFailure(t, "the empty slot of a departed holder can make a returning copy an excess", symptom)
 }
+
+func TestLeavePassesOverHolderThatFailsItsProof(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.answersProofs, peer.hasUnlinkedPacks = true, peer.id == holders[1] }, holders...)
+		s.setLeaving(true, holders[0])
+		time.Sleep(2 * policyHour)
+		if copies := s.listDiskCopies(file); slices.Equal(copies, holders) {
+			symptom = fmt.Errorf("the file stays on %v, although eight other peers are online", copies)
+		}
+	})
+	testutil.ExpectFailure(t, "a leave stalls on a remaining holder that can be read but fails its proof", symptom)
+}
