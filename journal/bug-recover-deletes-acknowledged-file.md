@@ -51,3 +51,6 @@ A deleted file stays if it had a number and fewer than two holders have the dele
 without a known rollback, or if a copy or move ran while no peer was online, unless `recover` ran before the second rollback.
 
 Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target`, or 503 in a cluster with too few other peers. So does a kept file without a copy (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).
+
+A copy that is moved later gets no mark, so a second restore can remove it if no marked peer is online during `recover` (`TestMovedCopyOutlastsSecondRestore`, an expected failure;
+found by a model tester). The fix left to try sends the mark with every copy.

@@ -15,5 +15,6 @@ that is committed after its request has timed out.
 
 **Cost.** Each such upload makes the gateways reload and check the shard's tombstones. No format changes.
 
-**Still open.** The upload does not wait for the gateways, so the tombstone stays if the coordinators stop before a gateway's next lease renewal and check.
+**Still open.** The upload does not wait for the gateways, so the tombstone stays if the coordinators stop before a gateway's next lease renewal and check
+(`TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage`, an expected failure).
 The recovered file is known content, so its upload writes copies in three churn groups, not `target` copies.

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,8 +28,8 @@ func TestUploadOfFileDeletedByRecoveryWaitsUntilHolderExpires(t *testing.T) {
 	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		// Two old copies and three new ones would exceed the copy limit.
 		file, _ := s.deleteFileByRecovery(2)
-		if _, err := s.storeFile(file.id, volumeFileSize, 3); link.GetCode(err) != link.CodeUnavailable {
-			s.t.Fatalf("while 2 holders are offline, the upload returned %v; expected %v", err, link.CodeUnavailable)
+		if _, err := s.storeFile(file.id, volumeFileSize, 3); link.GetCode(err) != link.CodeUnavailable || !strings.Contains(err.Error(), "before the catalog's rollback") {
+			s.t.Fatalf("while 2 holders are offline, the upload returned %v; expected %v because of the rollback", err, link.CodeUnavailable)
 		}
 		time.Sleep(departureTimeout)
 		uploaded, err := s.storeFile(file.id, volumeFileSize, 3)

@@ -1,0 +1,114 @@
+//go:build unix
+
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+// symptomTimeout bounds the wait for a known issue's symptom, whose absence fails no test.
+const symptomTimeout = 10 * time.Second
+
+// waitForSymptom returns the first error of findSymptom, or nil after symptomTimeout.
+func waitForSymptom(findSymptom func() error) (symptom error) {
+	_ = clustertest.Poll(symptomTimeout, func() error {
+		if symptom = findSymptom(); symptom == nil {
+			return errors.New("no symptom")
+		}
+		return nil
+	})
+	return symptom
+}
+
+func TestMovedCopyOutlastsSecondRestore(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(18), 3
+	})
+	file, withTombstones := c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath := c.takeBackup()
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	c.ApplyToNodes(c.KillNode, withTombstones...)
+	c.restoreBackup(backupPath)
+	c.Upload(file.Content)
+	acknowledged := c.ListDiskCopies(file)
+	c.RequireCommand(cliutil.ExitSuccess, "peer", "leave", "--data-directory", c.GetNode(acknowledged[0]).DataDirectory)
+	var destination string
+	c.WaitUntil(func() error {
+		copies := c.ListDiskCopies(file)
+		index := slices.IndexFunc(copies, func(name string) bool { return !slices.Contains(acknowledged, name) })
+		if index < 0 {
+			return fmt.Errorf("the file is still only on %v", copies)
+		}
+		destination = copies[index]
+		return nil
+	})
+	c.ApplyToNodes(c.KillNode, c.listOtherPeers(withTombstones)...)
+	c.restoreBackup(backupPath, withTombstones...)
+	c.runRecoverWithAnyExitCode()
+	c.ApplyToNodes(c.StartNode, destination)
+	testutil.ExpectIntermittentFailure(t, "a moved copy has no mark, and is removed after a second restore", waitForSymptom(func() error {
+		if slices.Contains(c.ListDiskCopies(file), destination) {
+			return nil
+		}
+		return fmt.Errorf("%s removed its copy of an acknowledged file", destination)
+	}))
+}
+
+func TestCopyLimitOutlastsSecondRestore(t *testing.T) {
+	const target, spare = 4, 2
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target, options.Settings.Spare = localcluster.GeneratePeers(12), target, spare
+	})
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath := c.takeBackup()
+	c.ApplyToNodes(c.KillNode, holders[:spare]...)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, spare)
+	c.restoreBackup(backupPath)
+	c.runRecoverWithAnyExitCode()
+	c.Upload(file.Content)
+	c.WaitForDiskCopies(file, target+spare)
+	c.restoreBackup(backupPath)
+	c.runRecoverWithAnyExitCode()
+	c.ApplyToNodes(c.KillNode, slices.DeleteFunc(c.ListDiskCopies(file), func(name string) bool { return !c.IsNodeRunning(name) })[2:]...)
+	testutil.ExpectIntermittentFailure(t, "a second restore forgets the slots of offline holders, so repair passes the copy limit", waitForSymptom(func() error {
+		if copies := c.ListDiskCopies(file); len(copies) > target+spare {
+			return fmt.Errorf("the file has %d copies; expected at most %d", len(copies), target+spare)
+		}
+		return nil
+	}))
+}
+
+func TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(12) })
+	c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath := c.takeBackup()
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 1)
+	c.ApplyToNodes(c.KillNode, holders[2:]...)
+	c.restoreBackup(backupPath, holders[0])
+	c.runRecoverWithAnyExitCode()
+	c.ApplyToNodes(c.StartNode, holders[2:]...)
+	c.waitForRunningPeers()
+	c.Upload(file.Content)
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	testutil.ExpectIntermittentFailure(t, "an upload that recovers a copy is hidden if the coordinators stop at once", waitForSymptom(func() error {
+		if response, _ := c.SendRequest(0, http.MethodGet, getFilePath(file), nil); response.StatusCode == http.StatusServiceUnavailable {
+			return fmt.Errorf("the read got 503, with copies on %v", c.ListDiskCopies(file))
+		}
+		return nil
+	}))
+}
