@@ -154,7 +154,7 @@ func TestLostIdentityIsNotReplacedByAnotherName(t *testing.T) {
 		return symptom != nil || len(result) > 0
 	})
 	cancel()
-	<-result
+	t.Log("Run returned", <-result)
 	testutil.ExpectFailure(t, "a peer that lost its identity file keeps its copies under any personal invitation's ID", symptom)
 }
 
