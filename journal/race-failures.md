@@ -13,4 +13,6 @@
   The package took 173 s on 32 loaded cores; on one thread it took 71 s, and the overload tests another 69 s.
   Race builds run a short uplink overload instead of the long one, and one downlink factor instead of two.
 - **The same abort in the shard leader's simulations,** once in three runs of `make test-race`. On one thread the package needs over six minutes of CPU, so race builds
-  run each simulation in a child process with `GOMAXPROCS=1`, with the same seeds. Other packages with a fake clock fire far fewer timers, and have no such guard.
+  run each simulation in a child process with `GOMAXPROCS=1`, with the same seeds. It then struck the hub's tests too, so every other package with a fake clock runs on one thread.
+- **`TestPeersStoreNoPlaintextOrContentHash`** counted the files with the file's ID, and found 16 when a busy machine let the peers write their index copies before the stop.
+  It now leaves those out of the count, and still searches them for the content and its hash.

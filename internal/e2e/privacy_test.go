@@ -30,7 +30,8 @@ func TestPeersStoreNoPlaintextOrContentHash(t *testing.T) {
 				return err
 			}
 			data, err := os.ReadFile(path)
-			if bytes.Contains(data, fileID) {
+			// A pack's index copy has the ID too, from about a second after the upload.
+			if bytes.Contains(data, fileID) && filepath.Ext(path) != ".index" {
 				packCount++
 			}
 			for kind, secret := range secrets {

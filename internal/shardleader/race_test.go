@@ -14,9 +14,7 @@ import (
 	"testing"
 )
 
-// Go 1.26 runs all timers of a synctest bubble in one race detector context, without a lock. ThreadSanitizer can abort
-// when two threads run expired timers at once (https://go.dev/issue/78156), which GOMAXPROCS=1 prevents. The simulations
-// take too long on one thread together, so each gets its own process.
+// The simulations need one thread, as package singlethread explains. Together they take too long on one, so each gets its own process.
 func init() { delegateSimulation = runInChildProcess }
 
 // runInChildProcess ends t with the result of a process that runs only t. It returns if this process has one thread.
