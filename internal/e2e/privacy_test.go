@@ -31,7 +31,7 @@ func TestPeersStoreNoPlaintextOrContentHash(t *testing.T) {
 			}
 			data, err := os.ReadFile(path)
 			// A pack's index copy has the ID too, from about a second after the upload.
-			if bytes.Contains(data, fileID) && filepath.Ext(path) != ".index" {
+			if bytes.Contains(data, fileID) && filepath.Ext(path) == ".pack" {
 				packCount++
 			}
 			for kind, secret := range secrets {

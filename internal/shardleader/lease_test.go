@@ -33,6 +33,8 @@ func TestDeleteWaitsForLeases(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			delegateSimulation(t)
 			synctest.Test(t, func(t *testing.T) {
 				table := newLeaseTable(leaseDuration)
 				time.Sleep(test.age)

@@ -193,6 +193,8 @@ func TestSufficientWitnesses(t *testing.T) {
 
 // The gateway that kept running may have been cut off from the lost history, of which the others know nothing.
 func TestGatewaysWithoutPositionsAwaitPeers(t *testing.T) {
+	t.Parallel()
+	delegateSimulation(t)
 	synctest.Test(t, func(t *testing.T) {
 		table := newWitnessTable(func() []string { return []string{"a", "b", "c"} }, true)
 		for range 2 {
