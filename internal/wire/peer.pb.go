@@ -72,8 +72,12 @@ type PeerSpec struct {
 	UplinkBytesPerSecond int64 `protobuf:"varint,5,opt,name=uplink_bytes_per_second,json=uplinkBytesPerSecond,proto3" json:"uplink_bytes_per_second,omitempty"`
 	// The last PeerHealth.measured_uplink_bytes_per_second that a coordinator recorded. Gateways discard a peer's own value.
 	MeasuredUplinkBytesPerSecond int64 `protobuf:"varint,6,opt,name=measured_uplink_bytes_per_second,json=measuredUplinkBytesPerSecond,proto3" json:"measured_uplink_bytes_per_second,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// Set by the gateway, from HelloRequest.former_certificate: the ID under which the peer's directory got its first copies.
+	FormerPeerId uint64 `protobuf:"fixed64,7,opt,name=former_peer_id,json=formerPeerId,proto3" json:"former_peer_id,omitempty"`
+	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest, invitation and address prefix; 0 if unknown.
+	ComputerId    uint64 `protobuf:"fixed64,8,opt,name=computer_id,json=computerId,proto3" json:"computer_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -148,6 +152,20 @@ func (x *PeerSpec) GetMeasuredUplinkBytesPerSecond() int64 {
 	return 0
 }
 
+func (x *PeerSpec) GetFormerPeerId() uint64 {
+	if x != nil {
+		return x.FormerPeerId
+	}
+	return 0
+}
+
+func (x *PeerSpec) GetComputerId() uint64 {
+	if x != nil {
+		return x.ComputerId
+	}
+	return 0
+}
+
 // EnrollRequest obtains a certificate. A peer that presents a certificate renews it and sends no invitation.
 type EnrollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -202,10 +220,12 @@ func (x *EnrollRequest) GetPublicKey() []byte {
 }
 
 type EnrollResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The gateway reads HelloRequest.former_certificate.
+	AcceptsFormerCertificate bool `protobuf:"varint,2,opt,name=accepts_former_certificate,json=acceptsFormerCertificate,proto3" json:"accepts_former_certificate,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *EnrollResponse) Reset() {
@@ -245,17 +265,28 @@ func (x *EnrollResponse) GetCertificate() []byte {
 	return nil
 }
 
+func (x *EnrollResponse) GetAcceptsFormerCertificate() bool {
+	if x != nil {
+		return x.AcceptsFormerCertificate
+	}
+	return false
+}
+
 // HelloRequest is the first call on a peer's connection.
 type HelloRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each start of the process.
 	BootId uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Monotonic age of the process. Of two live boots of one identity, the older keeps the connection.
-	RunningMs     int64       `protobuf:"varint,2,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
-	Spec          *PeerSpec   `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
-	Health        *PeerHealth `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunningMs int64       `protobuf:"varint,2,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
+	Spec      *PeerSpec   `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	Health    *PeerHealth `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
+	// A certificate of the connection's key for another peer ID, if the directory had copies when it enrolled again.
+	FormerCertificate []byte `protobuf:"bytes,5,opt,name=former_certificate,json=formerCertificate,proto3" json:"former_certificate,omitempty"`
+	// A digest of the computer's name and machine ID, or 0.
+	ComputerDigest uint64 `protobuf:"fixed64,6,opt,name=computer_digest,json=computerDigest,proto3" json:"computer_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
@@ -314,6 +345,20 @@ func (x *HelloRequest) GetHealth() *PeerHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *HelloRequest) GetFormerCertificate() []byte {
+	if x != nil {
+		return x.FormerCertificate
+	}
+	return nil
+}
+
+func (x *HelloRequest) GetComputerDigest() uint64 {
+	if x != nil {
+		return x.ComputerDigest
+	}
+	return 0
 }
 
 type HelloResponse struct {
@@ -1115,10 +1160,12 @@ func (x *InventoryRequest) GetShard() uint32 {
 }
 
 type InventoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volumes       []*VolumeInventory     `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volumes []*VolumeInventory     `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The shard's volumes that have damaged copies. Their generations are those copies.
+	DamagedVolumes []*VolumeInventory `protobuf:"bytes,2,rep,name=damaged_volumes,json=damagedVolumes,proto3" json:"damaged_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InventoryResponse) Reset() {
@@ -1154,6 +1201,13 @@ func (*InventoryResponse) Descriptor() ([]byte, []int) {
 func (x *InventoryResponse) GetVolumes() []*VolumeInventory {
 	if x != nil {
 		return x.Volumes
+	}
+	return nil
+}
+
+func (x *InventoryResponse) GetDamagedVolumes() []*VolumeInventory {
+	if x != nil {
+		return x.DamagedVolumes
 	}
 	return nil
 }
@@ -1224,6 +1278,8 @@ type ListFilesRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId        uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
+	// Lists the damaged copies with the intact ones.
+	IncludesDamaged bool `protobuf:"varint,3,opt,name=includes_damaged,json=includesDamaged,proto3" json:"includes_damaged,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1270,6 +1326,13 @@ func (x *ListFilesRequest) GetAfterGeneration() uint64 {
 		return x.AfterGeneration
 	}
 	return 0
+}
+
+func (x *ListFilesRequest) GetIncludesDamaged() bool {
+	if x != nil {
+		return x.IncludesDamaged
+	}
+	return false
 }
 
 type ListFilesResponse struct {
@@ -1602,7 +1665,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\x9f\x02\n" +
+	"\x05Empty\"\xe6\x02\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1610,22 +1673,28 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x05 \x01(\x03R\x14uplinkBytesPerSecond\x12F\n" +
-	" measured_uplink_bytes_per_second\x18\x06 \x01(\x03R\x1cmeasuredUplinkBytesPerSecondB\x14\n" +
+	" measured_uplink_bytes_per_second\x18\x06 \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\x12$\n" +
+	"\x0eformer_peer_id\x18\a \x01(\x06R\fformerPeerId\x12\x1f\n" +
+	"\vcomputer_id\x18\b \x01(\x06R\n" +
+	"computerIdB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +
 	"invitation\x18\x01 \x01(\tR\n" +
 	"invitation\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"2\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"p\n" +
 	"\x0eEnrollResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xa6\x01\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12<\n" +
+	"\x1aaccepts_former_certificate\x18\x02 \x01(\bR\x18acceptsFormerCertificate\"\xfe\x01\n" +
 	"\fHelloRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
 	"running_ms\x18\x02 \x01(\x03R\trunningMs\x12+\n" +
 	"\x04spec\x18\x03 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
-	"\x06health\x18\x04 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\"\x9d\x01\n" +
+	"\x06health\x18\x04 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12-\n" +
+	"\x12former_certificate\x18\x05 \x01(\fR\x11formerCertificate\x12'\n" +
+	"\x0fcomputer_digest\x18\x06 \x01(\x06R\x0ecomputerDigest\"\x9d\x01\n" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
@@ -1688,16 +1757,18 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vorder_token\x18\x04 \x01(\x10R\n" +
 	"orderToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"M\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x01\n" +
 	"\x11InventoryResponse\x128\n" +
-	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\"n\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\x12G\n" +
+	"\x0fdamaged_volumes\x18\x02 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0edamagedVolumes\"n\n" +
 	"\x0fVolumeInventory\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
-	"\vgenerations\x18\x03 \x01(\fR\vgenerations\"Z\n" +
+	"\vgenerations\x18\x03 \x01(\fR\vgenerations\"\x85\x01\n" +
 	"\x10ListFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12)\n" +
-	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\"\x96\x01\n" +
+	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12)\n" +
+	"\x10includes_damaged\x18\x03 \x01(\bR\x0fincludesDamaged\"\x96\x01\n" +
 	"\x11ListFilesResponse\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12=\n" +
 	"\rremoved_files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\fremovedFiles\x12\x12\n" +
@@ -1769,15 +1840,16 @@ var file_wire_peer_proto_depIdxs = []int32{
 	8,  // 2: holdfast.wire.AppendRequest.file:type_name -> holdfast.wire.FileEntry
 	8,  // 3: holdfast.wire.RemoveRequest.files:type_name -> holdfast.wire.FileEntry
 	18, // 4: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
-	8,  // 5: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
-	8,  // 6: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	23, // 7: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
-	8,  // 8: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 5: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
+	8,  // 6: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
+	8,  // 7: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
+	23, // 8: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	8,  // 9: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
