@@ -1733,9 +1733,11 @@ func (x *NameResult) GetMayLackNames() bool {
 }
 
 type ApplyNameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Command       *NameCommand           `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command *NameCommand           `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// The command restores the reference of an existing name, so it succeeds without a reachable holder.
+	IsRepair      bool `protobuf:"varint,20,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1784,13 @@ func (x *ApplyNameRequest) GetCommand() *NameCommand {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ApplyNameRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
 }
 
 // GetNamesRequest reads records from the shard's current state.
@@ -2471,10 +2480,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eSTATUS_NO_FILE\x10\x05\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x06\x12\x12\n" +
 	"\x0eSTATUS_EXPIRED\x10\a\x12\x14\n" +
-	"\x10STATUS_OVERTAKEN\x10\b\"^\n" +
+	"\x10STATUS_OVERTAKEN\x10\b\"{\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
-	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\";\n" +
+	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\x12\x1b\n" +
+	"\tis_repair\x18\x14 \x01(\bR\bisRepair\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xec\x01\n" +

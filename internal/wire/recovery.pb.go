@@ -606,9 +606,12 @@ type RecoverVolumeRequest struct {
 	Sha256 map[uint64][]byte `protobuf:"bytes,9,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Copies that a peer lists with an acknowledgement which no delete followed there. The leader sends this field alone,
 	// before it orders a removal, and gets the copies to keep in kept_files. It needs catalog version 3.
-	MarkedCopies  []*FileEntry `protobuf:"bytes,10,rep,name=marked_copies,json=markedCopies,proto3" json:"marked_copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkedCopies []*FileEntry `protobuf:"bytes,10,rep,name=marked_copies,json=markedCopies,proto3" json:"marked_copies,omitempty"`
+	// The leader sets these two fields, as in holdfast.catalog.BeginUpload. They need catalog version 3.
+	OfflinePeerIds []uint64 `protobuf:"fixed64,11,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
+	TargetCount    uint32   `protobuf:"varint,12,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -709,6 +712,20 @@ func (x *RecoverVolumeRequest) GetMarkedCopies() []*FileEntry {
 		return x.MarkedCopies
 	}
 	return nil
+}
+
+func (x *RecoverVolumeRequest) GetOfflinePeerIds() []uint64 {
+	if x != nil {
+		return x.OfflinePeerIds
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetTargetCount() uint32 {
+	if x != nil {
+		return x.TargetCount
+	}
+	return 0
 }
 
 // MarkSummary has values of wire.Mark.Acknowledgement.
@@ -1905,7 +1922,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xab\x06\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xf8\x06\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1917,7 +1934,9 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x05marks\x18\b \x03(\v2..holdfast.wire.RecoverVolumeRequest.MarksEntryR\x05marks\x12G\n" +
 	"\x06sha256\x18\t \x03(\v2/.holdfast.wire.RecoverVolumeRequest.Sha256EntryR\x06sha256\x12=\n" +
 	"\rmarked_copies\x18\n" +
-	" \x03(\v2\x18.holdfast.wire.FileEntryR\fmarkedCopies\x1aO\n" +
+	" \x03(\v2\x18.holdfast.wire.FileEntryR\fmarkedCopies\x12(\n" +
+	"\x10offline_peer_ids\x18\v \x03(\x06R\x0eofflinePeerIds\x12!\n" +
+	"\ftarget_count\x18\f \x01(\rR\vtargetCount\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +

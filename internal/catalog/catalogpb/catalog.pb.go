@@ -179,6 +179,8 @@ type ShardMeta struct {
 	CatalogVersion uint32 `protobuf:"varint,60,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// generation_base after the last rollback that was the first, or that a lost position proved. It needs catalog version 3.
 	ProvenRollbackBase uint64 `protobuf:"varint,61,opt,name=proven_rollback_base,json=provenRollbackBase,proto3" json:"proven_rollback_base,omitempty"`
+	// The counter of the first volume that the current term may create, or zero if the term began before catalog version 3.
+	FirstVolumeCounter uint64 `protobuf:"varint,62,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *ShardMeta) GetCatalogVersion() uint32 {
 func (x *ShardMeta) GetProvenRollbackBase() uint64 {
 	if x != nil {
 		return x.ProvenRollbackBase
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetFirstVolumeCounter() uint64 {
+	if x != nil {
+		return x.FirstVolumeCounter
 	}
 	return 0
 }
@@ -636,6 +645,7 @@ type HolderRecord struct {
 	Unremoved     []byte                 `protobuf:"bytes,8,opt,name=unremoved,proto3" json:"unremoved,omitempty"`
 	Unreserved    []byte                 `protobuf:"bytes,9,opt,name=unreserved,proto3" json:"unreserved,omitempty"`
 	Fenced        bool                   `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Unmarked      []byte                 `protobuf:"bytes,11,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +748,13 @@ func (x *HolderRecord) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *HolderRecord) GetUnmarked() []byte {
+	if x != nil {
+		return x.Unmarked
+	}
+	return nil
 }
 
 type ShardCommand struct {
@@ -1106,8 +1123,11 @@ type BeginUpload struct {
 	// need catalog version 2. Without them, every holder gets a slot.
 	OfflinePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
 	TargetCount    uint32   `protobuf:"varint,6,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A committed generation that its holders refuse, because a lost history deleted it. The file then moves to volume_id.
+	// It needs catalog version 3.
+	Refused       *wire.FileVersion `protobuf:"bytes,20,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginUpload) Reset() {
@@ -1180,6 +1200,13 @@ func (x *BeginUpload) GetTargetCount() uint32 {
 		return x.TargetCount
 	}
 	return 0
+}
+
+func (x *BeginUpload) GetRefused() *wire.FileVersion {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 type CommitUpload struct {
@@ -1769,7 +1796,11 @@ type CopyUpdate struct {
 	// Surplus copies that an expired holder is to remove. It applies to no other holder. Proposed only by release 1.
 	Evicted []byte `protobuf:"bytes,10,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	// Read back intact, so that an earlier failure no longer counts. It needs catalog version 3.
-	Verified      []byte `protobuf:"bytes,11,opt,name=verified,proto3" json:"verified,omitempty"`
+	Verified []byte `protobuf:"bytes,11,opt,name=verified,proto3" json:"verified,omitempty"`
+	// Acknowledged generations whose mark the peer did not store. It needs catalog version 3.
+	Unmarked []byte `protobuf:"bytes,20,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	// By generation, the acknowledgement of each mark that the peer has stored. It needs catalog version 3.
+	Marks         map[uint64]uint64 `protobuf:"bytes,21,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,6 +1908,20 @@ func (x *CopyUpdate) GetEvicted() []byte {
 func (x *CopyUpdate) GetVerified() []byte {
 	if x != nil {
 		return x.Verified
+	}
+	return nil
+}
+
+func (x *CopyUpdate) GetUnmarked() []byte {
+	if x != nil {
+		return x.Unmarked
+	}
+	return nil
+}
+
+func (x *CopyUpdate) GetMarks() map[uint64]uint64 {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -2129,7 +2174,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xcd\x04\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xff\x04\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2146,7 +2191,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0frestore_time_ms\x18* \x01(\x03R\rrestoreTimeMs\x125\n" +
 	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\x12'\n" +
 	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\x120\n" +
-	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\"~\n" +
+	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\x120\n" +
+	"\x14first_volume_counter\x18> \x01(\x04R\x12firstVolumeCounter\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
@@ -2184,7 +2230,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinherited\"\x95\x02\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\"\xb1\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -2198,7 +2244,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"unreserved\x18\t \x01(\fR\n" +
 	"unreserved\x12\x16\n" +
 	"\x06fenced\x18\n" +
-	" \x01(\bR\x06fenced\"\xb3\b\n" +
+	" \x01(\bR\x06fenced\x12\x1a\n" +
+	"\bunmarked\x18\v \x01(\fR\bunmarked\"\xb3\b\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2220,7 +2267,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFileB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\xcc\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x82\x02\n" +
 	"\vBeginUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vsealed_size\x18\x02 \x01(\x03R\n" +
@@ -2228,7 +2275,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x19\n" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
-	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\"\x9e\x02\n" +
+	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\x9e\x02\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2291,7 +2339,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
-	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xac\x02\n" +
+	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xc1\x03\n" +
 	"\n" +
 	"CopyUpdate\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
@@ -2305,7 +2353,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tcancelled\x18\t \x01(\fR\tcancelled\x12\x18\n" +
 	"\aevicted\x18\n" +
 	" \x01(\fR\aevicted\x12\x1a\n" +
-	"\bverified\x18\v \x01(\fR\bverified\"\xe1\x01\n" +
+	"\bverified\x18\v \x01(\fR\bverified\x12\x1a\n" +
+	"\bunmarked\x18\x14 \x01(\fR\bunmarked\x12=\n" +
+	"\x05marks\x18\x15 \x03(\v2'.holdfast.catalog.CopyUpdate.MarksEntryR\x05marks\x1a8\n" +
+	"\n" +
+	"MarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe1\x01\n" +
 	"\bRootMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
@@ -2335,7 +2389,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
@@ -2359,18 +2413,19 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RootMeta)(nil),                    // 19: holdfast.catalog.RootMeta
 	(*RootCommand)(nil),                 // 20: holdfast.catalog.RootCommand
 	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
-	(*wire.ShardHistory)(nil),           // 22: holdfast.wire.ShardHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 23: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 24: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 25: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 26: holdfast.wire.GenerationRequest
-	(*wire.FileVersion)(nil),            // 27: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 28: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 29: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 30: holdfast.wire.Observation
+	nil,                                 // 22: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),           // 23: holdfast.wire.ShardHistory
+	(*wire.RecoverVolumeRequest)(nil),   // 24: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 25: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 26: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 27: holdfast.wire.GenerationRequest
+	(*wire.FileVersion)(nil),            // 28: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 29: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 30: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 31: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	22, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
 	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
 	6,  // 2: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
 	9,  // 3: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
@@ -2380,26 +2435,28 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	13, // 7: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
 	14, // 8: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
 	17, // 9: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	23, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	24, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	25, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	24, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	25, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	26, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
 	8,  // 13: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
 	15, // 14: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
 	16, // 15: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	26, // 16: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	27, // 16: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
 	7,  // 17: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	27, // 18: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 19: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 20: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	28, // 21: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	29, // 22: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 23: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	30, // 24: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 18: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	28, // 19: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 20: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 21: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 22: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	29, // 23: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	30, // 24: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 25: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	31, // 26: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2437,7 +2494,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
