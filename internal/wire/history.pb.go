@@ -158,8 +158,8 @@ type WitnessReport struct {
 	Epoch          uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a request, the shard that it addresses.
 	Shard uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	// In a response, that the leader's history is confirmed. In a request, that the gateway has had such a response since
-	// its start, so that its position is not merely that of a disk which may be old too.
+	// In a response, that the leader's history is confirmed and awaits no witness. In a request, that the gateway has had
+	// such a response since its start, so that its position is not merely that of a disk which may be old too.
 	IsConfirmed   bool `protobuf:"varint,5,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -343,8 +343,10 @@ type ShareConfirmationRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The leader's term if that is confirmed, or zero.
 	ConfirmedTermId uint64 `protobuf:"fixed64,2,opt,name=confirmed_term_id,json=confirmedTermId,proto3" json:"confirmed_term_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With confirmed_term_id, how much longer the leader keeps files for a witness that has not reported.
+	RetentionMs   int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareConfirmationRequest) Reset() {
@@ -391,11 +393,20 @@ func (x *ShareConfirmationRequest) GetConfirmedTermId() uint64 {
 	return 0
 }
 
+func (x *ShareConfirmationRequest) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
 type ShareConfirmationResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	HasConfirmedHistory bool                   `protobuf:"varint,1,opt,name=has_confirmed_history,json=hasConfirmedHistory,proto3" json:"has_confirmed_history,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// What remains of the retention_ms that the voter last received.
+	RetentionMs   int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareConfirmationResponse) Reset() {
@@ -433,6 +444,13 @@ func (x *ShareConfirmationResponse) GetHasConfirmedHistory() bool {
 		return x.HasConfirmedHistory
 	}
 	return false
+}
+
+func (x *ShareConfirmationResponse) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
 }
 
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
@@ -911,12 +929,14 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"d\n" +
 	"\rTimedPosition\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\\\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x7f\n" +
 	"\x18ShareConfirmationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
-	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\"O\n" +
+	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\"r\n" +
 	"\x19ShareConfirmationResponse\x122\n" +
-	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\"\xc0\x01\n" +
+	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\x12!\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +

@@ -473,8 +473,10 @@ type SurveyResponse struct {
 	PendingMemberships []*Membership `protobuf:"bytes,8,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
 	// True if the replica issued the request's handover_token, and knows of no other start of the asker since.
 	ConfirmsHandover bool `protobuf:"varint,9,opt,name=confirms_handover,json=confirmsHandover,proto3" json:"confirms_handover,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The epoch of the replica's state, which each restore changes. Zero if it is unknown.
+	Epoch         uint32 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -570,14 +572,23 @@ func (x *SurveyResponse) GetConfirmsHandover() bool {
 	return false
 }
 
+func (x *SurveyResponse) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // HandoverRequest asks for a token with which a stopping replica can later show that its disk is current.
 type HandoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Sender        string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Sender      string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set by a replica that stops before its token was confirmed. The request then fails unless the receiver confirms it.
+	UnconfirmedToken uint64 `protobuf:"fixed64,4,opt,name=unconfirmed_token,json=unconfirmedToken,proto3" json:"unconfirmed_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HandoverRequest) Reset() {
@@ -627,6 +638,13 @@ func (x *HandoverRequest) GetSender() string {
 func (x *HandoverRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *HandoverRequest) GetUnconfirmedToken() uint64 {
+	if x != nil {
+		return x.UnconfirmedToken
 	}
 	return 0
 }
@@ -825,7 +843,7 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12\x14\n" +
 	"\x05asker\x18\x03 \x01(\tR\x05asker\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ehandover_token\x18\x05 \x01(\x06R\rhandoverToken\"\xc0\x03\n" +
+	"\x0ehandover_token\x18\x05 \x01(\x06R\rhandoverToken\"\xd6\x03\n" +
 	"\x0eSurveyResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -838,11 +856,14 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"membership\x18\a \x01(\v2\x1e.holdfast.consensus.MembershipR\n" +
 	"membership\x12O\n" +
 	"\x13pending_memberships\x18\b \x03(\v2\x1e.holdfast.consensus.MembershipR\x12pendingMemberships\x12+\n" +
-	"\x11confirms_handover\x18\t \x01(\bR\x10confirmsHandover\"f\n" +
+	"\x11confirms_handover\x18\t \x01(\bR\x10confirmsHandover\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\rR\x05epoch\"\x93\x01\n" +
 	"\x0fHandoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\\\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12+\n" +
+	"\x11unconfirmed_token\x18\x04 \x01(\x06R\x10unconfirmedToken\"\\\n" +
 	"\bHandover\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12:\n" +
 	"\n" +
