@@ -54,7 +54,7 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 	if err != nil {
 		return nil, err
 	}
-	return &wire.EnrollResponse{Certificate: certificate}, nil
+	return &wire.EnrollResponse{Certificate: certificate, AcceptsFormerCertificate: true}, nil
 }
 
 func newRevokedInvitationError(invitationID uint64) error {
@@ -85,6 +85,9 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 		return nil, err
 	}
 	if err := p.checkName(spec.Name, getPublicKey(conn)); err != nil {
+		return nil, err
+	}
+	if err := p.addOrigin(spec, request, conn); err != nil {
 		return nil, err
 	}
 	if request.RunningMs < 0 || request.RunningMs > maxRunningTime.Milliseconds() {

@@ -148,11 +148,32 @@ func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
 		PeerId: 1, Online: true, BootId: 1, ConnectionId: 1,
 		Spec: &wire.PeerSpec{
 			Name: label, Network: label, TimeZoneMinutes: proto.Int32(wire.MaxTimeZoneMinutes),
-			QuotaBytes: wire.MaxDeclaredBytes, UplinkBytesPerSecond: wire.MaxDeclaredBytes,
+			QuotaBytes: wire.MaxDeclaredBytes, UplinkBytesPerSecond: wire.MaxDeclaredBytes, FormerPeerId: 1, ComputerId: 1,
 		},
 		Health: &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: wire.MaxDeclaredBytes, InventoryVersion: math.MaxUint64},
 	}
 	if size := maxSessions * proto.Size(&wire.WatchPresenceResponse{Peers: []*wire.PeerPresence{largest}}); size > link.MaxMessageSize-100 {
 		t.Fatalf("the largest snapshot has %d bytes; the limit is %d", size, link.MaxMessageSize)
+	}
+}
+
+func TestFormerCertificateMustBeOfTheSameKeyAndCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, longHeartbeat)
+	g, p := c.gateways[0], c.newPeer("alice")
+	issueCertificate := func(authority *identity.Authority, publicKey []byte) []byte {
+		certificate, err := authority.IssuePeerCertificate(7, 1, publicKey)
+		expectCode(t, err, link.CodeOK)
+		return certificate
+	}
+	for _, p.hello.FormerCertificate = range [][]byte{
+		{1}, issueCertificate(c.authority, make([]byte, 32)), issueCertificate(identity.NewAuthority(crypt.Key{2}), p.publicKey),
+	} {
+		p.sendHello(g.proxy, link.CodeInvalid)
+	}
+	p.hello.FormerCertificate, p.hello.Spec.FormerPeerId, p.hello.Spec.ComputerId = issueCertificate(c.authority, p.publicKey), 8, 9
+	p.connect(g.proxy)
+	if _, presence := g.GetPeer(p.id); presence.GetSpec().GetFormerPeerId() != 7 || presence.GetSpec().GetComputerId() != 0 {
+		t.Fatalf("presence is %v; expected former_peer_id 7 and no computer_id", presence)
 	}
 }

@@ -137,6 +137,18 @@ func ParsePeerCertificate(certificate []byte) (Principal, error) {
 	return principal, err
 }
 
+// VerifyPeerCertificate returns the identity in a DER certificate that this authority issued for publicKey. It checks no date.
+func (a *Authority) VerifyPeerCertificate(certificate, publicKey []byte) (Principal, error) {
+	parsed, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return Principal{}, fmt.Errorf("parse peer certificate: %w", err)
+	}
+	if !ed25519.PublicKey(publicKey).Equal(parsed.PublicKey) {
+		return Principal{}, fmt.Errorf("certificate is not for public key %x", publicKey)
+	}
+	return verifyCertificate(parsed, a.publicKey)
+}
+
 // verifyCertificate checks the signature and returns the subject's identity. It checks no date.
 func verifyCertificate(certificate *x509.Certificate, caPublicKey ed25519.PublicKey) (Principal, error) {
 	if len(caPublicKey) != ed25519.PublicKeySize {

@@ -49,13 +49,20 @@ func (s *Store) SetKeptFreeBytes(keptFreeBytes int64) {
 	s.uncheckedBytes.Store(0)
 }
 
+const identityCopyName = "identity"
+
+// GetIdentityCopyPath returns the path at which a peer keeps a copy of its identity with the packs. Destroy deletes it.
+func GetIdentityCopyPath(dataDirectory string) string {
+	return filepath.Join(dataDirectory, packDirectoryName, identityCopyName)
+}
+
 // isStoreFile reports whether a store creates files with this name in its pack directory.
 func isStoreFile(name string) bool {
 	volumeText, _, _ := strings.Cut(name, ".")
 	volumeText, _, _ = strings.Cut(volumeText, "-")
 	_, hasVolumeID := parsePackName(volumeText + packSuffix)
 	extension := filepath.Ext(name)
-	return name == probeFileName || name == reserveFileName ||
+	return name == probeFileName || name == reserveFileName || name == identityCopyName || strings.HasPrefix(name, "."+identityCopyName+temporarySuffix) ||
 		hasVolumeID && slices.Contains([]string{packSuffix, indexCopySuffix, stagedSuffix, temporarySuffix}, extension)
 }
 

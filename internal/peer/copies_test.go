@@ -2,8 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/pack"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -127,35 +126,61 @@ func TestDirectoryWithCopiesKeepsItsPeerID(t *testing.T) {
 	expectRunError(t, directory, shared, `an invitation with the name "alice"`)
 
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, IdentityFileName)))
-	expectRunError(t, directory, shared, "has copies but no "+IdentityFileName)
+	expectRunError(t, directory, shared, `an invitation with the name "alice"`)
 
 	replacement, _ := c.invite()
 	startPeer(t, directory, replacement)
 	testutil.RequireNoError(t, g.readCopy())
 }
 
-func TestLostIdentityIsNotReplacedByAnotherName(t *testing.T) {
-	directory, c := t.TempDir(), newFakeCluster(t, 1)
+// createDirectoryWithCopy returns the directory of a stopped peer that joined with a shared invitation.
+func createDirectoryWithCopy(t *testing.T, c *fakeCluster) string {
+	directory := t.TempDir()
 	shared, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
 	g, stop := startStagedPeer(t, c, directory, shared)
 	g.activateCopy()
 	stop()
 	c.waitForLinks()
-	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, IdentityFileName)))
-	personal, _ := c.invite()
-	ctx, cancel := context.WithCancel(t.Context())
-	result := make(chan error, 1)
-	go func() { result <- runPeer(ctx, directory, personal) }()
-	var symptom error
-	testutil.WaitUntil(t, "the peer has enrolled or was refused", func() bool {
-		if _, err := readEnrollment(directory); err == nil {
-			symptom = errors.New("the directory has its copies and a new peer ID")
+	return directory
+}
+
+func TestLostIdentityIsNotReplacedByAnotherName(t *testing.T) {
+	for _, isFromEarlierRelease := range []bool{false, true} {
+		c := newFakeCluster(t, 1)
+		directory := createDirectoryWithCopy(t, c)
+		original, err := readEnrollment(directory)
+		testutil.RequireNoError(t, err)
+		if isFromEarlierRelease {
+			testutil.RequireNoError(t, os.Remove(pack.GetIdentityCopyPath(directory)))
+			stop := startPeer(t, directory, "")
+			c.waitForLinks(c.addresses...)
+			stop()
+			c.waitForLinks()
 		}
-		return symptom != nil || len(result) > 0
-	})
-	cancel()
-	t.Log("Run returned", <-result)
-	testutil.ExpectFailure(t, "a peer that lost its identity file keeps its copies under any personal invitation's ID", symptom)
+		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, IdentityFileName)))
+		personal, _ := c.invite()
+		startPeer(t, directory, personal)
+		testutil.RequireNoError(t, c.gateways[c.addresses[0]].readCopy())
+		restored, err := readEnrollment(directory)
+		testutil.RequireNoError(t, err)
+		if restored.principal.PeerID != original.principal.PeerID {
+			t.Errorf("the directory has its copies and peer ID %016x; expected %016x", restored.principal.PeerID, original.principal.PeerID)
+		}
+	}
+}
+
+func TestPacksOfUnknownOrOtherPeerAreRefused(t *testing.T) {
+	c := newFakeCluster(t, 1)
+	directory, other := createDirectoryWithCopy(t, c), createDirectoryWithCopy(t, c)
+	testutil.RequireNoError(t, os.Rename(filepath.Join(other, IdentityFileName), filepath.Join(directory, IdentityFileName)))
+	expectRunError(t, directory, "", "has the packs of peer")
+
+	testutil.RequireNoError(t, os.Remove(pack.GetIdentityCopyPath(other)))
+	shared, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses})
+	personal, _ := c.invite()
+	for _, invitation := range []string{shared, personal} {
+		expectRunError(t, other, invitation, "has copies but no "+IdentityFileName)
+	}
 }
 
 func TestRefusedDuplicateDialsNoFurtherGateway(t *testing.T) {

@@ -32,6 +32,8 @@ type enrollment struct {
 	CAPublicKey ed25519.PublicKey `json:"ca_public_key"`
 	KeySeed     []byte            `json:"key_seed"`
 	Certificate []byte            `json:"certificate"`
+	// FormerCertificate is the previous one of this key, if the directory had copies when its peer ID changed.
+	FormerCertificate []byte `json:"former_certificate,omitempty"`
 	// PeerName is that of a personal invitation.
 	PeerName string `json:"peer_name,omitempty"`
 	// GatewayAddresses is the cluster's list. InvitationAddresses are dialed when none of those answers.
@@ -39,6 +41,8 @@ type enrollment struct {
 	InvitationAddresses []string `json:"invitation_addresses"`
 
 	principal identity.Principal
+	// acceptsFormerCertificate is what the gateway that issued Certificate to this process reported.
+	acceptsFormerCertificate bool
 }
 
 func parseEnrollment(data []byte) (*enrollment, error) {
@@ -68,7 +72,7 @@ func readEnrollment(directory string) (*enrollment, error) {
 	}
 	stored, err := parseEnrollment(data)
 	if err != nil {
-		return nil, fmt.Errorf("identity file %s is damaged or not a peer's (restore it, or enrol again in a new directory): %w", path, err)
+		return nil, fmt.Errorf("identity file %s is damaged or not a peer's (restore it, or remove it so that the peer uses its copy in packs/): %w", path, err)
 	}
 	return stored, nil
 }
@@ -78,7 +82,10 @@ func (e *enrollment) newTLSConfig() *tls.Config {
 }
 
 func (e *enrollment) save(directory string) error {
-	return fsutil.WriteJSONAtomic(filepath.Join(directory, IdentityFileName), e)
+	if err := fsutil.WriteJSONAtomic(filepath.Join(directory, IdentityFileName), e); err != nil {
+		return err
+	}
+	return saveIdentityCopy(directory)
 }
 
 // requestCertificate obtains a certificate for e's key. A renewal has no invitation.
@@ -90,7 +97,7 @@ func (e *enrollment) requestCertificate(ctx context.Context, gateway link.Caller
 	}
 	principal, err := identity.ParsePeerCertificate(response.Certificate)
 	if err == nil {
-		e.Certificate, e.principal = response.Certificate, principal
+		e.Certificate, e.principal, e.acceptsFormerCertificate = response.Certificate, principal, response.AcceptsFormerCertificate
 	}
 	return err
 }
@@ -105,7 +112,7 @@ func (d *daemon) loadEnrollment(invitationText string) (*identity.Invitation, er
 		}
 		invitation = &parsed
 	}
-	stored, err := readEnrollment(d.directory)
+	stored, err := readPackOwner(d.directory)
 	if errors.Is(err, ErrNotEnrolled) && invitation != nil {
 		return invitation, nil
 	} else if err != nil {
@@ -142,7 +149,7 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 			err := e.enrollAt(ctx, address, invitationText)
 			switch {
 			case err == nil:
-				if err := d.checkSameIdentity(e); err != nil {
+				if err := d.transferIdentity(e); err != nil {
 					return err
 				}
 				d.enrollment.Store(e)
@@ -165,23 +172,29 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 	}
 }
 
-// checkSameIdentity refuses another peer ID for a directory that has copies. The catalog would count each under both IDs.
-func (d *daemon) checkSameIdentity(next *enrollment) error {
+// transferIdentity gives next the certificate under whose peer ID the directory's copies are on record. It refuses another
+// ID where the catalog would count each copy under both.
+func (d *daemon) transferIdentity(next *enrollment) error {
 	if !d.isOwnDirectory(d.directory) { // A drive with an identity of its own may have been mounted.
 		return errDirectoryReturned
 	}
 	stored := d.enrollment.Load()
-	// Without the identity file, only a personal invitation can give the previous ID.
-	if stored == nil && next.PeerName != "" || stored != nil && stored.principal.PeerID == next.principal.PeerID {
+	if stored != nil && stored.principal.PeerID == next.principal.PeerID {
+		next.FormerCertificate = stored.FormerCertificate
 		return nil
 	}
 	if d.store.ListVolumeIDs(); isEmpty(d.store.ListUsage()) { // The first call loads every index.
 		return nil
 	}
 	if stored == nil {
-		return fmt.Errorf("data directory %s has copies but no %s; restore that file or use an empty directory. "+
-			"Only if the peer was invited by name, an invitation with that name works too",
+		return fmt.Errorf("data directory %s has copies but no %s, so their peer is unknown; restore that file or use an empty directory",
 			d.directory, IdentityFileName)
+	}
+	// A peer names one former ID, and the copies may still be on record under the first.
+	former, _ := identity.ParsePeerCertificate(stored.FormerCertificate) // Without a certificate, its PeerID is 0.
+	if next.acceptsFormerCertificate && (former.PeerID == 0 || former.PeerID == next.principal.PeerID) {
+		next.FormerCertificate = stored.Certificate
+		return nil
 	}
 	expected := "without a name"
 	if stored.PeerName != "" {

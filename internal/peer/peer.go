@@ -197,6 +197,11 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer d.store.Close()
+	if stored := d.enrollment.Load(); stored != nil && d.isOwnDirectory(d.directory) {
+		if err := stored.completeIdentityFiles(d.directory); err != nil {
+			d.logger.Warn("the identity is stored in only one file until the next start", "error", err)
+		}
+	}
 	if err := d.adoptSettings(settings); pack.IsReadOnly(err) && !config.EnrollOnly && d.enrollment.Load() != nil {
 		d.logger.Warn("the settings apply, but are not stored", "error", err)
 		d.applySettings(settings)

@@ -85,11 +85,15 @@ func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*
 }
 
 func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloResponse, error) {
+	stored := d.enrollment.Load()
 	return wire.Hello.Call(ctx, conn, &wire.HelloRequest{
 		BootId:    d.bootID,
 		RunningMs: time.Since(d.startTime).Milliseconds(),
 		Spec:      d.getSpec(),
 		Health:    d.getHealth(),
+
+		FormerCertificate: stored.FormerCertificate,
+		ComputerDigest:    computeComputerDigest(stored.CAPublicKey),
 	})
 }
 

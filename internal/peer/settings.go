@@ -162,6 +162,7 @@ func checkDirectory(directory string, hasInvitation bool) error {
 	case hasFile(directory, IdentityFileName):
 		_, err := readEnrollment(directory)
 		return err
+	case readIdentityCopy(directory) != nil:
 	case !hasInvitation:
 		return newNotEnrolledError(directory)
 	}

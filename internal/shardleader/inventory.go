@@ -200,6 +200,9 @@ func (l *Leader) recordClaims(ctx context.Context, claims []*catalogpb.CopyUpdat
 		job := &copyJob{volumeID: claim.VolumeId, files: seqset.Set(claim.Listed), sourcePeerIDs: []uint64{claim.PeerId}}
 		readErr := l.runCopyJob(ctx, job)
 		if claim.Listed = []byte(job.copied); len(claim.Listed) > 0 {
+			if err := l.forgetFormerHolder(ctx, claim.VolumeId, claim.PeerId); err != nil {
+				return err
+			}
 			if err := l.updateHolder(ctx, claim); err != nil {
 				return err
 			}
