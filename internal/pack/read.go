@@ -101,6 +101,19 @@ func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
 	return volumes
 }
 
+// ListDamagedVolumes returns the volumes of a shard that have a damaged copy, with the generations of those copies.
+func (s *Store) ListDamagedVolumes(shard uint32) (volumes []*wire.VolumeInventory) {
+	for _, p := range s.listRegisteredPacks() {
+		if wire.GetVolumeShard(p.volumeID) != shard {
+			continue
+		}
+		if generations := s.ListDamagedCopies(p.volumeID); !generations.IsEmpty() {
+			volumes = append(volumes, &wire.VolumeInventory{VolumeId: p.volumeID, Generations: []byte(generations)})
+		}
+	}
+	return volumes
+}
+
 func (p *pack) getInventory() *wire.VolumeInventory {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -140,6 +153,12 @@ func makeFileEntry(entry record) *wire.FileEntry {
 // ListFiles returns a page of a volume's intact copies and tombstones. The next page starts after the highest
 // generation in either list.
 func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResponse, error) {
+	return s.ListPage(&wire.ListFilesRequest{VolumeId: volumeID, AfterGeneration: afterGeneration})
+}
+
+// ListPage is ListFiles with the options of request.
+func (s *Store) ListPage(request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
+	volumeID, afterGeneration := request.VolumeId, request.AfterGeneration
 	response := &wire.ListFilesResponse{}
 	p := s.getPack(volumeID)
 	if p == nil {
@@ -152,7 +171,7 @@ func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResp
 		return nil, err
 	}
 	entries = slices.DeleteFunc(entries, func(e record) bool {
-		return e.generation <= afterGeneration || e.kind == kindDamaged || e.kind == kindRemoved && e.size == surplusTombstoneSize
+		return e.generation <= afterGeneration || e.kind == kindDamaged && !request.IncludesDamaged || e.kind == kindRemoved && e.size == surplusTombstoneSize
 	})
 	slices.SortFunc(entries, func(left, right record) int { return cmp.Compare(left.generation, right.generation) })
 	response.More = len(entries) > listPageSize

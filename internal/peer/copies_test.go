@@ -76,6 +76,23 @@ func TestLeaveKeepsDamagedCopy(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
+func TestDamagedCopyIsListedOnlyAsSuch(t *testing.T) {
+	c := newFakeCluster(t, 1)
+	directory, g := createDirectoryWithCopy(t, c), c.gateways[c.addresses[0]]
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, "packs", "0000000000000001.pack"), int64(len(copyData))))
+	startPeer(t, directory, "")
+	inventory, err := wire.Inventory.Call(t.Context(), g, &wire.InventoryRequest{})
+	if err != nil || len(inventory.Volumes) != 0 || len(inventory.DamagedVolumes) != 1 {
+		t.Errorf("the inventory is %v with error %v; expected only one damaged volume", inventory, err)
+	}
+	for includesDamaged, expectedCount := range map[bool]int{false: 0, true: 1} {
+		page, err := wire.ListFiles.Call(t.Context(), g, &wire.ListFilesRequest{VolumeId: 1, IncludesDamaged: includesDamaged})
+		if err != nil || len(page.Files) != expectedCount {
+			t.Errorf("with includes_damaged %t, the page is %v with error %v; expected %d files", includesDamaged, page, err, expectedCount)
+		}
+	}
+}
+
 func TestEmptyMountPointIsNoFinishedLeave(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
 	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))

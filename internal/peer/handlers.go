@@ -54,7 +54,7 @@ func (d *daemon) newMux() *link.Mux {
 		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil
 	})
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
-		return d.store.ListFiles(request.VolumeId, request.AfterGeneration)
+		return d.store.ListPage(request)
 	})
 	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
 		return &wire.DamagedCopiesResponse{
@@ -147,5 +147,5 @@ func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryReque
 	if !d.store.GetHealth().Serving {
 		return nil, link.Errorf(link.CodeUnavailable, "disk of data directory %s is stalled or failing", d.directory)
 	}
-	return &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard)}, nil
+	return &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}, nil
 }

@@ -3,11 +3,23 @@ package shardleader
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
+
+// addDamagedCopies returns the generations of which a peer has bytes. It ignores an invalid set, which names none.
+func addDamagedCopies(intact map[uint64]seqset.Set, damaged []*wire.VolumeInventory) map[uint64]seqset.Set {
+	stored := maps.Clone(intact)
+	for _, inventory := range damaged {
+		if generations, err := seqset.Parse(inventory.Generations); err == nil {
+			stored[inventory.VolumeId] = stored[inventory.VolumeId].Union(generations)
+		}
+	}
+	return stored
+}
 
 // removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
 // The order needs no command, and the peer's claim alone changes nothing in the catalog.
@@ -35,8 +47,8 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
 func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
-	return l.visitListedFiles(ctx, holderKey{volumeID, peerID}, func(files []*wire.FileEntry) error {
-		files = slices.DeleteFunc(files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
+	return l.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
+		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
 		files, err := l.excludeMarkedFiles(ctx, holderKey{volumeID, peerID}, files)
 		if err == nil {
 			_, err = wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: files})
@@ -51,9 +63,13 @@ func (l *Leader) visitListedFiles(ctx context.Context, key holderKey, visit func
 }
 
 func (l *Leader) visitListedPages(ctx context.Context, key holderKey, visit func(*wire.ListFilesResponse) error) error {
-	request := &wire.ListFilesRequest{VolumeId: key.volumeID}
+	return l.visitRequestedPages(ctx, key.peerID, &wire.ListFilesRequest{VolumeId: key.volumeID}, visit)
+}
+
+// visitRequestedPages advances request.AfterGeneration.
+func (l *Leader) visitRequestedPages(ctx context.Context, peerID uint64, request *wire.ListFilesRequest, visit func(*wire.ListFilesResponse) error) error {
 	for {
-		page, err := wire.ListFiles.Call(ctx, l.Network.Route(key.peerID), request)
+		page, err := wire.ListFiles.Call(ctx, l.Network.Route(peerID), request)
 		if err != nil {
 			return err
 		}

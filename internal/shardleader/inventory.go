@@ -171,7 +171,7 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 	if err := l.reconcileDamage(ctx, peerID, volumes, listed); err != nil {
 		return err
 	}
-	removalErr := l.removeDeadCopies(ctx, peerID, listed)
+	removalErr := l.removeDeadCopies(ctx, peerID, addDamagedCopies(listed, response.DamagedVolumes))
 	if err := l.recordClaims(ctx, claims); err != nil || removalErr == nil {
 		return err
 	}
