@@ -45,7 +45,7 @@ func TestAppendFilesSharesOneSyncAndFencesEachFile(t *testing.T) {
 		for index, err := range f.appendFiles(files...) {
 			f.expectCode(err, map[bool]link.Code{true: link.CodeFenced}[index == 1])
 		}
-		f.expectTrue(syncCount == 1, "sync count is %d; expected 1", syncCount)
+		f.expectTrue(syncCount == 2, "sync count is %d; expected one each of the pack and its index copy", syncCount)
 	}
 	p := f.getPack(testVolume)
 	f.expectTrue(p.size == p.computeLiveBytes() && f.writeCount.Load() == 0, "%d of %d bytes are live", p.computeLiveBytes(), p.size)

@@ -68,13 +68,18 @@ func (p *pack) commitBatch() {
 	err := p.withFile(func(file File) error { return p.syncRecords(file, records) })
 
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	for _, request := range batch {
 		if request.err == nil {
 			if request.err = err; err == nil {
 				request.err = p.applyRecords(request.records)
 			}
 		}
+	}
+	p.mu.Unlock()
+	if err == nil {
+		_ = p.saveIndexCopy() // The records are durable without it.
+	}
+	for _, request := range batch {
 		if request.done != nil {
 			close(request.done)
 		}
@@ -124,9 +129,11 @@ func (p *pack) checkUnchanged(file File) error {
 
 // applyRecords updates the index, and fails if a concurrent request made a copy obsolete. It requires mu.
 func (p *pack) applyRecords(records []record) (err error) {
-	p.noteIndexChange()
 	for _, r := range records {
 		previous, ok := p.applyRecord(r)
+		if ok {
+			p.noteRecord(r)
+		}
 		switch {
 		case !ok && (r.kind == kindCopy || r.kind == kindVerified):
 			p.noteGarbage()

@@ -6,16 +6,16 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"time"
 )
 
 // An index copy is a second file with a pack's entries, so that damage to an index block loses no intact extent. It is
-// written late and never synced. It may therefore be old or torn, and an entry counts only if the pack bears it out.
+// synced after the pack and before the response, but its failure fails no request. It may therefore be old or torn, and
+// an entry counts only if the pack bears it out.
 const (
 	indexCopySuffix = ".index"
-	// indexCopyBytesPerSecond bounds the rate at which one pack's index copy is rewritten.
-	indexCopyBytesPerSecond = 32 << 10
-	maxIndexCopyBytes       = 64 << 20
+	// maxObsoleteIndexCopyBytes is by how much an index copy may exceed twice its entries before it is rewritten.
+	maxObsoleteIndexCopyBytes = 2 << 10
+	maxIndexCopyBytes         = 64 << 20
 )
 
 func getIndexCopyPath(packPath string) string {
@@ -53,7 +53,7 @@ func (x *index) restoreRecords(saved []record, packFile io.ReaderAt) (isChanged 
 		switch {
 		case r.kind == kindFence && r.size != 0 && !x.isDropped(uint32(r.generation)):
 		case r.kind == kindRemoved:
-		case hasExtent(r) && r.generation > entry.generation:
+		case hasExtent(r) && isLaterCopy(r, entry):
 			if isIntact, err := r.verifyExtent(packFile); err != nil {
 				return false, err
 			} else if !isIntact {
@@ -67,6 +67,14 @@ func (x *index) restoreRecords(saved []record, packFile io.ReaderAt) (isChanged 
 		isChanged = isChanged || ok
 	}
 	return isChanged, nil
+}
+
+// isLaterCopy reports whether a saved copy is of a later generation than entry, or replaced its damaged or surplus copy.
+func isLaterCopy(saved, entry record) bool {
+	if saved.generation != entry.generation {
+		return saved.generation > entry.generation
+	}
+	return entry.kind == kindDamaged && saved.offset > entry.offset || entry.kind == kindRemoved && saved.placement > entry.getLastPlacement()
 }
 
 // restoreLostRecords completes an index that was built from log, and reports whether it lacked records.
@@ -96,54 +104,94 @@ func (p *pack) restoreIndex(content *packContent, packFile io.ReaderAt) error {
 	return err
 }
 
-// noteIndexChange requires mu.
+// indexCopyState is what an index copy lacks.
+type indexCopyState struct {
+	// size is the file's size once the running save has ended, or 0 if the next save must rewrite the file.
+	size int64
+	// unsavedRecords follow the file's records, unless size is 0.
+	unsavedRecords []record
+	isPending      bool
+}
+
+// noteIndexChange has the index copy rewritten. It requires mu.
 func (p *pack) noteIndexChange() {
-	if p.indexChangeTime.IsZero() && !p.isStaged {
-		p.indexChangeTime = time.Now()
+	if !p.isStaged {
+		p.indexCopy = indexCopyState{isPending: true}
 		p.store.scheduleMaintenance(p)
 	}
 }
 
-// saveIndexCopyIfDue reports whether the index copy remains to be written.
-func (p *pack) saveIndexCopyIfDue() (isPending bool, err error) {
-	p.mu.Lock()
-	delay := time.Duration(len(p.entries)*slotSize/indexCopyBytesPerSecond) * time.Second
-	if isPending = !p.indexChangeTime.IsZero(); !isPending || time.Since(p.indexChangeTime) < delay {
-		p.mu.Unlock()
-		return isPending, nil
+// noteRecord has a record added to the index copy. A drop cannot be, because it must also end the earlier ones. It requires mu.
+func (p *pack) noteRecord(r record) {
+	state := &p.indexCopy
+	if state.size == 0 || r.kind == kindDrop || state.size > 2*int64(len(p.entries))*slotSize+maxObsoleteIndexCopyBytes {
+		p.noteIndexChange()
+		return
 	}
-	records, hasFile := p.listRecords(), p.size > 0
-	p.indexChangeTime = time.Time{}
+	state.unsavedRecords, state.isPending = append(state.unsavedRecords, r), true
+}
+
+// saveIndexCopy brings the index copy up to date. After an error, maintenance repeats it.
+func (p *pack) saveIndexCopy() error {
+	p.indexCopyMu.Lock()
+	defer p.indexCopyMu.Unlock()
+	p.mu.Lock()
+	state, hasFile := p.indexCopy, p.size > 0
+	if !state.isPending {
+		p.mu.Unlock()
+		return nil
+	}
+	records := state.unsavedRecords
+	if state.size == 0 {
+		records = p.listRecords()
+	}
+	if p.indexCopy = (indexCopyState{}); hasFile {
+		p.indexCopy.size = state.size + int64(len(records))*slotSize
+	}
 	p.mu.Unlock()
 
-	if err = p.store.checkDirectory(); err == nil && hasFile {
-		err = p.writeIndexCopy(records)
-	} else if err == nil {
+	data := make([]byte, 0, len(records)*slotSize)
+	for _, r := range records {
+		data = appendRecord(data, r, p.volumeID, state.size+int64(len(data)))
+	}
+	err := p.store.checkDirectory()
+	switch {
+	case err != nil:
+	case !hasFile:
 		err = removeIfExists(p.store.fileSystem, getIndexCopyPath(p.path))
+	case state.size == 0:
+		err = p.replaceIndexCopy(data)
+	default:
+		err = writeSynced(p.store.fileSystem.Open, getIndexCopyPath(p.path), data, state.size)
 	}
 	if err != nil {
 		p.mu.Lock()
 		p.noteIndexChange()
 		p.mu.Unlock()
 	}
-	return err != nil, err
+	return err
 }
 
-func (p *pack) writeIndexCopy(records []record) error {
-	data := make([]byte, 0, len(records)*slotSize)
-	for _, r := range records {
-		data = appendRecord(data, r, p.volumeID, int64(len(data)))
-	}
+func (p *pack) replaceIndexCopy(data []byte) error {
 	fileSystem, path := p.store.fileSystem, getIndexCopyPath(p.path)
-	file, err := fileSystem.Create(path + temporarySuffix)
-	if err == nil {
-		err = errors.Join(writeAt(file, data, 0), file.Close())
-	}
+	err := writeSynced(fileSystem.Create, path+temporarySuffix, data, 0)
 	if err == nil {
 		err = fileSystem.Rename(path+temporarySuffix, path)
 	}
 	if err != nil {
 		_ = fileSystem.Remove(path + temporarySuffix) // The next attempt removes it otherwise.
+		return err
 	}
-	return err
+	return fileSystem.SyncDirectory(p.store.directory)
+}
+
+func writeSynced(openFile func(path string) (File, error), path string, data []byte, offset int64) error {
+	file, err := openFile(path)
+	if err != nil {
+		return err
+	}
+	if err = writeAt(file, data, offset); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }

@@ -22,6 +22,14 @@ func (f *fixture) invertRange(offset, length int64) {
 	f.expectCode(errors.Join(writeAt(file, data, offset), file.Sync(), file.Close()), link.CodeOK)
 }
 
+// bypassIndexCopy runs change, and leaves the index copy as it was before.
+func (f *fixture) bypassIndexCopy(change func()) {
+	path := getIndexCopyPath(f.getPack(f.volumeID).path)
+	f.expectCode(f.disk.Rename(path, path+".saved"), link.CodeOK)
+	change()
+	f.expectCode(f.disk.Rename(path+".saved", path), link.CodeOK)
+}
+
 func TestOverwrittenRangeLosesOnlyTheCopiesInIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
@@ -69,10 +77,12 @@ func TestOutdatedIndexCopyRevivesNoRemovedOrDroppedCopy(t *testing.T) {
 	f, removed, dropped := newFixture(t), makeFile(1, 1, 100), makeFile(2, 2, 100)
 	f.storeFiles(removed, dropped)
 	f.runBackgroundWork()
-	f.expectCode(f.removeSurplusCopy(removed), link.CodeOK)
+	f.bypassIndexCopy(func() { f.expectCode(f.removeSurplusCopy(removed), link.CodeOK) })
 	f.restart()
 	f.expectInventory(2)
-	f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: 1}), link.CodeOK)
+	f.bypassIndexCopy(func() {
+		f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: 1}), link.CodeOK)
+	})
 	f.restart()
 	f.expectInventory()
 }
@@ -84,7 +94,7 @@ func TestOutdatedIndexCopyRemovesNoLaterCopy(t *testing.T) {
 	f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume, Placement: 1}), link.CodeOK)
 	f.runBackgroundWork()
 	f.placement = 2
-	f.storeFiles(file)
+	f.bypassIndexCopy(func() { f.storeFiles(file) })
 	f.restart()
 	f.expectFiles(file)
 }

@@ -139,7 +139,7 @@ func TestPackWithUnreadableIndexServesItsCopies(t *testing.T) {
 	f, first, second := newFixture(t), makeFile(1, 1, 9000), makeFile(2, 2, 9000)
 	f.storeFiles(first)
 	f.runBackgroundWork()
-	f.storeFiles(second) // The index copy lacks it.
+	f.bypassIndexCopy(func() { f.storeFiles(second) })
 	f.setBadSector(firstBlockOffset)
 	f.restart()
 	f.runAllMaintenance()

@@ -44,7 +44,9 @@ func (p *pack) load() error {
 	if p.pendingWork.needsRewrite || content.isTruncated || p.size > p.computeLiveBytes() {
 		p.noteGarbage()
 	}
-	if !content.isCopyCurrent {
+	if content.isCopyCurrent {
+		p.indexCopy = indexCopyState{} // Its size is unknown if it ends with invalid slots.
+	} else {
 		p.noteIndexChange()
 	}
 	return nil

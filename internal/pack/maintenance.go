@@ -116,8 +116,7 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 		if err = p.saveDamage(); err == nil {
 			isPending, err = p.compactIfDue(ctx)
 		}
-		isCopyPending, copyErr := p.saveIndexCopyIfDue()
-		isPending, err = isPending || isCopyPending, cmp.Or(err, copyErr)
+		err = cmp.Or(err, p.saveIndexCopy())
 	}
 	if err != nil && ctx.Err() == nil {
 		p.store.logger.Warn("pack maintenance failed", "path", p.path, "error", err)

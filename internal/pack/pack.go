@@ -33,6 +33,8 @@ type pack struct {
 	needsDirectorySync bool
 	// fileMu is shared by readers. The file at path is replaced only with writeMu and fileMu held exclusively.
 	fileMu sync.RWMutex
+	// indexCopyMu serializes the saves of the index copy.
+	indexCopyMu sync.Mutex
 
 	// mu guards the rest. Logging is the only I/O during which it is held.
 	mu sync.Mutex
@@ -53,8 +55,7 @@ type pack struct {
 	// readErrors has the copies whose last read met an I/O error. Maintenance reads them again.
 	readErrors  map[crypt.FileID]*readError
 	pendingWork pendingWork
-	// indexChangeTime is the time of the oldest change that the index copy lacks, or zero.
-	indexChangeTime time.Time
+	indexCopy   indexCopyState
 }
 
 func (s *Store) newPack(volumeID uint64, path string) *pack {

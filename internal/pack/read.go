@@ -152,12 +152,7 @@ func makeFileEntry(entry record) *wire.FileEntry {
 
 // ListFiles returns a page of a volume's intact copies and tombstones. The next page starts after the highest
 // generation in either list.
-func (s *Store) ListFiles(volumeID, afterGeneration uint64) (*wire.ListFilesResponse, error) {
-	return s.ListPage(&wire.ListFilesRequest{VolumeId: volumeID, AfterGeneration: afterGeneration})
-}
-
-// ListPage is ListFiles with the options of request.
-func (s *Store) ListPage(request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
+func (s *Store) ListFiles(request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
 	volumeID, afterGeneration := request.VolumeId, request.AfterGeneration
 	response := &wire.ListFilesResponse{}
 	p := s.getPack(volumeID)

@@ -17,7 +17,7 @@ func TestSurplusCopyIsNotListedAsDeleted(t *testing.T) {
 	f.runBackgroundWork()
 	f.restart()
 	f.expectCode(f.verifyFile(surplus), link.CodeNotFound)
-	listing, err := f.ListFiles(f.volumeID, 0)
+	listing, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID})
 	f.expectCode(err, link.CodeOK)
 	f.expectTrue(len(listing.Files) == 0 && len(listing.RemovedFiles) == 1 && listing.RemovedFiles[0].Generation == 2, "listing is %v", listing)
 }

@@ -146,7 +146,11 @@ func (p *pack) adoptStagedFile(staged *pack, placement uint32) (isAdopted bool, 
 		p.setFailure(err)
 		return true, err
 	}
-	return true, p.load()
+	if err := p.load(); err != nil {
+		return true, err
+	}
+	_ = p.saveIndexCopy() // The records are durable without it.
+	return true, nil
 }
 
 // checkReplaceable fails if the pack's path has a file that the index does not describe, such as one that another

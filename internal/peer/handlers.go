@@ -54,7 +54,7 @@ func (d *daemon) newMux() *link.Mux {
 		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil
 	})
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
-		return d.store.ListPage(request)
+		return d.store.ListFiles(request)
 	})
 	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
 		return &wire.DamagedCopiesResponse{
