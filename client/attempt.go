@@ -55,6 +55,9 @@ func (a *attempt) runOperation(parent context.Context, operation func(*attempt) 
 	defer monitor.Wait()
 	defer cancel(nil)
 	err := operation(a)
+	for getChangeState(ctx).adoptVersion(err) {
+		err = operation(a)
+	}
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

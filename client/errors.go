@@ -43,6 +43,8 @@ type Error struct {
 	// Code is a stable identifier, such as "not_found".
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// Version is set with the code "version_required", which a Client handles by itself. See ReplacesHeader.
+	Version string `json:"version,omitempty"`
 	// StatusCode is the HTTP status.
 	StatusCode int `json:"-"`
 	// RetryAfter is the response's Retry-After, or zero.

@@ -3,25 +3,66 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http"
 )
 
 type idempotencyContextKey struct{}
 
+// ReplacesHeader has the only version of an object, a file or a bucket's settings that a change may replace. A gateway
+// refuses any other with status 428 and the current version. So a request that a proxy delivers after its client gave up
+// destroys no later write. It lacks the prefix X-Holdfast-, with which earlier releases would refuse it.
+const ReplacesHeader = "Holdfast-Replaces"
+
+const (
+	// noVersion is a value of ReplacesHeader that matches nothing.
+	noVersion = "none"
+	// maxVersionCount is the number of versions that a change names. If other writers have replaced all of them in
+	// time, it omits ReplacesHeader, because it might never pass.
+	maxVersionCount = 3
+)
+
+// changeState is shared by the attempts of one change, which do not overlap.
+type changeState struct {
+	idempotencyKey string
+	version        string
+	versionCount   int
+}
+
 // withIdempotencyKey returns a context whose requests are attempts of one change, of which the archive applies only one.
 func withIdempotencyKey(ctx context.Context) context.Context {
-	if ctx.Value(idempotencyContextKey{}) != nil {
+	if getChangeState(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, idempotencyContextKey{}, rand.Text())
+	return context.WithValue(ctx, idempotencyContextKey{}, &changeState{idempotencyKey: rand.Text(), version: noVersion})
+}
+
+// getChangeState returns nil for a read.
+func getChangeState(ctx context.Context) *changeState {
+	change, _ := ctx.Value(idempotencyContextKey{}).(*changeState)
+	return change
 }
 
 func setIdempotencyKey(request *http.Request) {
-	if key, hasKey := request.Context().Value(idempotencyContextKey{}).(string); hasKey && request.Method != http.MethodGet {
+	if change := getChangeState(request.Context()); change != nil && request.Method != http.MethodGet {
 		// With the canonical spelling, net/http would repeat the request by itself, beyond Options.MaxAttempts.
-		request.Header["idempotency-key"] = []string{key}
+		request.Header["idempotency-key"] = []string{change.idempotencyKey}
+		if change.versionCount <= maxVersionCount {
+			request.Header.Set(ReplacesHeader, change.version)
+		}
 	}
+}
+
+// adoptVersion reports whether err asks for a repetition of the request with another ReplacesHeader.
+func (c *changeState) adoptVersion(err error) bool {
+	response, ok := errors.AsType[*Error](err)
+	if c == nil || !ok || response.Version == "" || c.versionCount > maxVersionCount {
+		return false
+	}
+	c.version = response.Version
+	c.versionCount++
+	return true
 }
 
 // dialWithoutLinger returns a connection whose close discards unsent bytes. The kernel would otherwise deliver an

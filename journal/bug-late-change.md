@@ -37,6 +37,11 @@ round; here a change counts from its first attempt, so all pass in the second. T
 instead of 740, in one run on a busy machine. A change whose leader does not answer gets its 503 no sooner than 5.5 s after it was sent.
 An unconditional put, a delete and a change of a bucket take up to two more round trips to the client, and at most 1 s more.
 
-**What remains.** A request that a proxy or the network holds back, and delivers more than two round trips before its client's disconnect, looks like a new one. It is refused only
-if another attempt with its key has succeeded within the last hour. A command that the leader proposed before its deadline can commit just after the 503, but
+**Requests that are all held.** If a proxy holds every attempt and the client gives up, no record refuses them. Our client therefore sends `Holdfast-Replaces`, first with
+no version. A gateway answers 428 with the version that the change would destroy, and checks it again under the fence. A held request cannot name a later write.
+`TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
+A deadline instead would refuse large uploads behind a buffering proxy. After three lost races the client omits the header, because one of N writers would pass in each round.
+
+**What remains.** For any other client, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
+must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a move or a change of metadata; none of these destroys content. A command that the leader proposed before its deadline can commit just after the 503, but
 never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

@@ -14,6 +14,8 @@ type Actor struct {
 	*Credential
 	// IdempotencyKey is the value that all attempts of the request share, or empty if the client sent none.
 	IdempotencyKey string
+	// ReplacedVersion is the only version that the request may destroy, or empty if it may destroy any.
+	ReplacedVersion string
 	// ArrivedAt is when the gateway had the request's header.
 	ArrivedAt          time.Time
 	address, requestID string
@@ -25,7 +27,9 @@ type actorKey struct{}
 func NewActorContext(request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
 	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
-	return context.WithValue(request.Context(), actorKey{}, &Actor{credential, key, time.Now(), request.RemoteAddr, requestID})
+	return context.WithValue(request.Context(), actorKey{}, &Actor{
+		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
+	})
 }
 
 // GetActor returns nil for a read, and for the gateway's own work.

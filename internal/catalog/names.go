@@ -187,7 +187,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
 			return status
 		}
-		if len(result.References) > 0 {
+		if change.Object == nil && len(result.References) > 0 {
 			log.passDateToUploads(change)
 		}
 	}
@@ -220,7 +220,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}
 	t.replaceObject(key, current, next, result)
-	if next == nil && current != nil {
+	if current != nil && (next == nil || change.FenceSequence != nil) {
 		result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
 	}
 	return wire.NameResult_STATUS_OK

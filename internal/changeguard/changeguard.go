@@ -6,6 +6,7 @@
 //
 // A request can also be delayed on its way to the gateway, ahead of its client's disconnect. WaitForDisconnect covers
 // a round trip of that, and ComputeRequestKey lets the shard apply only one of the request's attempts.
+// If all of them are delayed, only CheckVersion refuses them, for a client that asks for it.
 package changeguard
 
 import (

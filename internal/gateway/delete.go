@@ -38,7 +38,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	defer cancel()
 	for {
 		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
-		if errors.Is(err, ErrDeletePending) || errors.Is(err, auth.ErrInvalidCredential) {
+		if errors.Is(err, ErrDeletePending) || errors.Is(err, auth.ErrInvalidCredential) || changeguard.IsVersionError(err) {
 			return false, err
 		}
 		switch link.GetCode(err) {
@@ -68,6 +68,11 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 		return false, nil, fmt.Errorf("%w: a registered gateway has not reported to the leader of shard %d", ErrDeletePending, s.index)
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
+	if current.Found {
+		if err := changeguard.CheckVersion(ctx, expected.VolumeId, expected.Generation, expected.ReferenceVersion); err != nil {
+			return false, nil, err
+		}
+	}
 	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected, Pending: current.Pending})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.

@@ -66,6 +66,7 @@ func (h *Handler) authorizeRequest(current *exchange, found *operation) (err err
 	}
 	if found.permission >= permissionWrite {
 		current.ctx = auth.NewActorContext(current.request, current.credential, current.requestID)
+		auth.GetActor(current.ctx).ReplacedVersion = current.request.Header.Get(client.ReplacesHeader)
 	}
 	return err
 }

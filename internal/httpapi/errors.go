@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
@@ -59,6 +60,11 @@ func newError(status int, code, format string, args ...any) *client.Error {
 
 func (h *Handler) classifyError(current exchange, err error) *client.Error {
 	if response, ok := errors.AsType[*client.Error](err); ok {
+		return response
+	}
+	if refusal, ok := errors.AsType[*changeguard.VersionError](err); ok {
+		response := newError(http.StatusPreconditionRequired, "version_required", "%v; repeat it with that value in %s", refusal, client.ReplacesHeader)
+		response.Version = refusal.Version
 		return response
 	}
 	request := current.request

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
@@ -82,6 +83,9 @@ func setObjectHeaders(header http.Header, object client.Object) {
 }
 
 func (h *Handler) serveObjectDeletion(current exchange) (int, error) {
+	if err := h.config.Names.Store.CheckVersion(current.ctx, current.name); err != nil {
+		return 0, err
+	}
 	if err := h.config.Names.Store.Delete(current.ctx, current.name, nil); err != nil {
 		return 0, err
 	}
@@ -106,6 +110,11 @@ func (h *Handler) serveObjectPut(current exchange) (int, error) {
 	if err := h.config.Names.Store.CheckName(current.ctx, current.name); err != nil {
 		return 0, err
 	}
+	if mayOverwrite {
+		if err := h.checkVersionBeforeBody(current); err != nil {
+			return 0, err
+		}
+	}
 	put := h.storeObject
 	if isCopy {
 		put = h.copyObject
@@ -116,6 +125,19 @@ func (h *Handler) serveObjectPut(current exchange) (int, error) {
 	}
 	current.writer.Header().Set("Etag", `"`+object.EntityTag+`"`)
 	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
+}
+
+// checkVersionBeforeBody discards a body that is on its way before it asks for a repetition. An unread body would reset
+// the connection, and the client might not get the version.
+func (h *Handler) checkVersionBeforeBody(current exchange) error {
+	err := h.config.Names.Store.CheckVersion(current.ctx, current.name)
+	if request := current.request; changeguard.IsVersionError(err) && request.ContentLength != 0 && request.Header["Expect"] == nil {
+		return cmp.Or(h.readBody(current, func(body io.Reader, _ func([32]byte) error) error {
+			_, _ = io.CopyN(io.Discard, body, h.config.MaxFileBytes) // The refusal also fits a body that fails.
+			return nil
+		}), err)
+	}
+	return err
 }
 
 func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Object, error) {

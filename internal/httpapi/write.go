@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 )
 
@@ -46,7 +47,7 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 	}
 	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
 	err := h.config.Backend.Delete(ctx, current.sha256)
-	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) {
+	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !changeguard.IsVersionError(err) {
 		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
 	}
 	switch {

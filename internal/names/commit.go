@@ -72,8 +72,8 @@ func (s *Store) sendFenced(ctx context.Context, shard *shard,
 			return nil, err
 		}
 		result, err := send(&sequence, deadline.LeaderTime)
-		if err == nil {
-			return result, nil
+		if err == nil || changeguard.IsVersionError(err) {
+			return result, err
 		}
 		if link.GetCode(err) != link.CodeAborted || time.Since(startedAt) > callTimeout {
 			deadline.WaitForExpiry(ctx)
@@ -156,6 +156,12 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+			// The fence covers any change after this read.
+			if change.Condition == nil {
+				if err := s.CheckVersion(ctx, Name{change.Bucket, change.Key}); err != nil {
+					return nil, err
+				}
+			}
 			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
 			return s.submitChange(ctx, shard, change)
 		})

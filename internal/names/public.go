@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -99,6 +100,9 @@ func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *
 			return err
 		} else if !directory.HasCatalogVersion(wire.CatalogVersion2) {
 			return ErrOldCatalog
+		}
+		if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
+			return err
 		}
 		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
 		record.Settings = settings

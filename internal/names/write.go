@@ -15,6 +15,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// replacedReferenceTimeout bounds the delay of a committed write while the shard of the file that it replaced is down.
+const replacedReferenceTimeout = 2 * time.Second
+
 // objectWrite gives a key, or a part of an upload, its content. Every operation that reports such content as stored
 // ends with writeObject, so each has committed a reference of its own, even to a name that was there already: after a
 // restore, that name's reference may be on no file.
@@ -65,6 +68,7 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 		result, err := s.commitChange(ctx, shard, change)
 		if err == nil {
+			s.removeReplacedReferences(ctx, result.References)
 			return cmp.Or(result.Object, change.Object), result, nil
 		}
 		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
@@ -72,6 +76,16 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 	}
 	return nil, nil, newContentionError(name)
+}
+
+// removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the
+// references are released in the background.
+func (s *Store) removeReplacedReferences(ctx context.Context, entries []*wire.FileReference) {
+	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
+	defer cancel()
+	for _, entry := range entries {
+		_ = s.getFileShard(entry).settleReferences(ctx, &wire.SettleReferences{Removed: []*wire.FileReference{entry}})
+	}
 }
 
 // planChange returns the change that executes write on the key's current state.

@@ -1595,7 +1595,7 @@ type NameResult struct {
 	Status NameResult_Status      `protobuf:"varint,1,opt,name=status,proto3,enum=holdfast.wire.NameResult_Status" json:"status,omitempty"`
 	// The shard's version after SetBucket.
 	Bucket *BucketRecord `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	// The reference of a deleted object, or the result of AbortReferences.
+	// The reference of a deleted object, from catalog version 3 also of a replaced one, or the result of AbortReferences.
 	References []*FileReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
 	// True when the change added to NAME_TABLE_RELEASED.
 	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`

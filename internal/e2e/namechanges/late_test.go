@@ -55,6 +55,7 @@ func (c testCluster) runWithLateAttempt(change func(*client.Client, *s3.Client) 
 		options.Retryer = retry.AddWithMaxBackoffDelay(retry.NewStandard(), time.Millisecond)
 	})))
 	next()
+	transport.delayed.Header.Del(client.ReplacesHeader) // The idempotency key must suffice.
 	response, err := http.DefaultTransport.RoundTrip(transport.delayed)
 	c.Require(err)
 	defer response.Body.Close()

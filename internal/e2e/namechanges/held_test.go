@@ -1,0 +1,114 @@
+//go:build unix
+
+package namechanges
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+)
+
+// selectingTransport passes passCount changes to their gateway, and then behaves as its delayingTransport.
+type selectingTransport struct {
+	delayingTransport
+	passCount int
+}
+
+func (s *selectingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if s.passCount > 0 && request.Method != http.MethodHead {
+		s.passCount--
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	return s.delayingTransport.RoundTrip(request)
+}
+
+func (c testCluster) newClient(transport http.RoundTripper) *client.Client {
+	c.T.Helper()
+	archive, err := client.New(client.Options{
+		Gateways: c.Manifest().Gateways, Token: c.Manifest().Token, HTTPClient: &http.Client{Transport: transport}, MaxAttempts: 1,
+	})
+	c.Require(err)
+	c.T.Cleanup(archive.Close)
+	return archive
+}
+
+// runWithHeldRequest lets change fail on a held request, calls next, and then delivers that request. It does so for
+// the first request of change, and for the second, which names a version.
+func (c testCluster) runWithHeldRequest(change func(*client.Client) error, next, check func()) {
+	c.T.Helper()
+	for passCount := range 2 {
+		next()
+		transport := &selectingTransport{passCount: passCount}
+		if err := change(c.newClient(transport)); !errors.Is(err, client.ErrUnavailable) {
+			c.T.Fatalf("with %d requests passed, the change returned %v; expected client.ErrUnavailable", passCount, err)
+		}
+		next()
+		response, err := http.DefaultTransport.RoundTrip(transport.delayed)
+		c.Require(err)
+		c.Require(response.Body.Close())
+		check()
+	}
+}
+
+// No attempt of the change commits while its client waits, so its idempotency key refuses nothing.
+func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	source := c.putObject("source", makeContent())
+	for key, change := range map[string]func(*client.Client, client.Name) error{
+		"delete": func(archive *client.Client, name client.Name) error { return archive.DeleteObject(ctx, name) },
+		"overwrite": func(archive *client.Client, name client.Name) error {
+			_, err := archive.PutObject(ctx, name, bytes.NewReader([]byte("old")), 3, client.PutOptions{Overwrite: true})
+			return err
+		},
+		"copy": func(archive *client.Client, name client.Name) error {
+			_, err := archive.CopyObject(ctx, source, name, client.CopyOptions{Overwrite: true})
+			return err
+		},
+	} {
+		c.runSubtest(key, func(c testCluster) {
+			content := makeContent()
+			c.runWithHeldRequest(func(archive *client.Client) error { return change(archive, client.Name{Bucket: bucket, Key: key}) },
+				func() { c.putObject(key, content) }, func() { c.requireContent(makeObjectPath(key), content) })
+		})
+	}
+	c.runSubtest("delete-by-hash", func(c testCluster) {
+		content := makeContent()
+		hash := c.Upload(content).Hash
+		c.runWithHeldRequest(func(archive *client.Client) error { return archive.Delete(ctx, hash) },
+			func() { c.Upload(content) }, func() { c.requireContent(makeFilePath(content), content) })
+	})
+	c.runSubtest("bucket-settings", func(c testCluster) {
+		c.runWithHeldRequest(func(archive *client.Client) error {
+			_, err := archive.SetBucketSettings(ctx, bucket, client.BucketSettings{PublicRead: true})
+			return err
+		}, func() {
+			c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/"+bucket+"/settings?public_read=false", nil)
+		}, func() {
+			c.RequireStatus(http.StatusUnauthorized, http.MethodGet, makeObjectPath("source"), nil, "Authorization", "")
+		})
+	})
+}
+
+// The sizes cover a body that net/http discards by itself, one that it does not, and one that waits for 100 Continue.
+func TestConcurrentOverwritesOfOneKeyAllSucceed(t *testing.T) {
+	c := startCluster(t)
+	c.putObject("photo", makeContent())
+	archive := c.newClient(http.DefaultTransport)
+	var writers errgroup.Group
+	for _, size := range []int{0, 1, 1000, 2000, 3000, 900 << 10, 1 << 20, 2 << 20} {
+		writers.Go(func() (err error) {
+			content := bytes.NewReader(clustertest.MakeContent(size))
+			for index := 0; index < 3 && err == nil; index++ {
+				_, err = archive.PutObject(t.Context(), client.Name{Bucket: bucket, Key: "photo"}, content, content.Size(), client.PutOptions{Overwrite: true})
+			}
+			return err
+		})
+	}
+	c.Require(writers.Wait())
+}
