@@ -10,7 +10,7 @@
 gateway is lost within 2 s, because a gateway that stops also closes its links. A second tester showed that this restarted the repair storm after resets, which end
 links over a whole heartbeat interval. A gateway that starts to suspect its network therefore withdraws the reports of two intervals (`TestGatewayThatSuspectsItsNetworkWithdrawsDepartures`).
 
-**Still possible.** A peer that leaves together with both its homes, or whose departure a restarted coordinator did not see, is `unknown`.
+**Still possible.** A peer that leaves together with both its homes, or whose departure a restarted coordinator did not see, is `unknown` [for 10 minutes](bug-peer-vanishes-with-home-gateways.md).
 
 **Tests.** `TestDepartureOutlastsLossOfHomeGateways`; the model of `TestViewMatchesModel` has the new rule.
 

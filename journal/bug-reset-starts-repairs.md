@@ -10,4 +10,4 @@
 
 **Cost.** If all of a gateway's peers really leave at once, their departure counts only some seconds after a peer has connected again.
 
-A partition between gateways is [still open](bug-partition-starts-repairs.md).
+A partition between gateways has [its own rule](bug-partition-starts-repairs.md).

@@ -11,6 +11,6 @@
 
 Both the declared and the usable uplink must be low. The first includes the monthly cap, under which a peer still sends at full speed, and the second can be older than a raised limit.
 
-**Still possible.** A peer that is this slow without a limit of its own, or that lies about its uplink, keeps counting while it answers reads of one byte.
+A peer that is this slow without a limit of its own is [found by a probe](bug-slow-holder-without-limit.md).
 
 **Cost.** A reconstruction reads the file twice. A file that is lost is read again after 2 s, doubling to about an hour.

@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -46,7 +44,6 @@ func TestResetOfEveryConnectionIsNoDeparture(t *testing.T) {
 }
 
 func TestPeersBehindPartitionAreUnknown(t *testing.T) {
-	var symptom error
 	runWithFakeClock(t, 2, func(t *testing.T, c *testCluster) {
 		peers, conns := c.connectPeers(4 * minIsolatedSessions)
 		// The second gateway keeps every peer, but neither the view nor three quarters of the peers reach the other side.
@@ -55,11 +52,10 @@ func TestPeersBehindPartitionAreUnknown(t *testing.T) {
 			closeConns(conns[2*index:][:1])
 		}
 		time.Sleep(4 * wire.SilenceIntervals * shortHeartbeat)
-		if state, _ := c.view.GetPeer(peers[len(peers)-1].id); state == presence.Offline {
-			symptom = errors.New("a peer that vanished together with its other gateway is offline")
+		if state, _ := c.view.GetPeer(peers[len(peers)-1].id); state != presence.Unknown {
+			t.Errorf("a peer that vanished together with its other gateway is %v; expected unknown", state)
 		}
 	})
-	testutil.ExpectFailure(t, "a partition between gateways starts repairs", symptom)
 }
 
 func TestRestartedGatewayRemembersVisit(t *testing.T) {

@@ -3,6 +3,7 @@
 // A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
 // only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
 // last link. Every other case is Unknown, so a failure of the archive's own machines never looks like a mass departure.
+// partition.go adds the rules for peers that vanish together with gateways.
 //
 // All methods are safe for concurrent use. Reading the view takes no lock.
 package presence
@@ -161,7 +162,7 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 		if links := v.getLinks(peerID); len(links) > 0 {
 			return Online, links[len(links)-1].presence
 		}
-		if state := v.classifyAbsentPeer(peerID); v.observationVersion.Load() == version {
+		if state := v.classifyAbsentPeer(peerID); v.observationVersion.Load() == version && len(v.getLinks(peerID)) == 0 {
 			return state, nil
 		}
 	}
@@ -169,13 +170,14 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 
 func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
-	if !v.hasOnlinePeers.Load() {
+	if !v.hasOnlinePeers.Load() || v.IsBehindPartition(peerID) {
 		return state
 	}
-	if v.hasDeparted(peerID) {
+	homes := selectHomeGateways(peerID, *v.gateways.Load())
+	if v.hasDeparted(peerID) || v.hasOutlastedHomes(homes) {
 		state = Offline
 	}
-	for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
+	for _, home := range homes {
 		if home == nil {
 			break
 		}

@@ -2,9 +2,11 @@ package presence
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
@@ -47,6 +49,11 @@ type gateway struct {
 	peerIDs      map[uint64]struct{}
 	cancel       context.CancelFunc
 	done         chan struct{}
+	// partition is nil unless peers may be cut off together with this gateway.
+	partition atomic.Pointer[partition]
+	// isLongLost is set maxPartitionDuration after lossTime, which View.updateMutex guards.
+	isLongLost atomic.Bool
+	lossTime   time.Time
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -98,6 +105,9 @@ func (v *View) watchGateway(ctx context.Context, g *gateway) {
 			continue
 		}
 		v.applyUpdate(g, observationLost, &wire.WatchPresenceResponse{Snapshot: true})
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			v.noteRefusal(g)
+		}
 		g.monitor.ReportFailure()
 		request = &wire.WatchPresenceRequest{}
 		if !syncutil.Sleep(ctx, watchRetryInterval) {
@@ -141,6 +151,11 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	v.linkCount += len(g.peerIDs)
 
+	if next == observationLost && previous != next {
+		if g.lossTime = time.Now(); previous != observationPending {
+			v.openPartitionWindow(g)
+		}
+	}
 	if previous == observationSettled {
 		if next != previous {
 			v.forgetUnconfirmedDepartures(g, next)
@@ -152,7 +167,11 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	changedPeerIDs := make([]uint64, 0, len(changes))
 	for peerID, presence := range changes {
-		hadLink := len(v.getLinks(peerID)) > 0
+		links := v.getLinks(peerID)
+		hadLink := len(links) > 0
+		if len(links) == 1 && links[0].gateway == g && !presence.GetOnline() {
+			v.addToPartitions(peerID)
+		}
 		if v.setLink(peerID, g, presence); len(v.getLinks(peerID)) > 0 {
 			v.departures.Delete(peerID)
 		} else if hadLink && !response.Snapshot && next == observationSettled {
@@ -167,6 +186,7 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		v.hasOnlinePeers.Store(v.linkCount > 0)
 		v.observationVersion.Add(1)
 	}
+	v.reviewLostGateways()
 	return changedPeerIDs
 }
 

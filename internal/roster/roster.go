@@ -38,6 +38,10 @@ type Peer struct {
 	Releasing bool
 	// Distrusted reports that the peer fails audits. It is then not accepting.
 	Distrusted bool
+	// IsSlow reports that the peer's uplink failed a probe. It is then not accepting.
+	IsSlow bool
+	// IsPartitioned reports that the peer is unknown because it vanished together with a gateway and many others.
+	IsPartitioned bool
 	// BootID, ConnectionID and InventoryVersion change when the contents of the peer's disk may have.
 	BootID, ConnectionID, InventoryVersion uint64
 	// AbsenceVersion changes when a peer that is not online may have been connected without being observed.
@@ -53,6 +57,7 @@ func (p *Peer) IsPresumedReachable() bool { return p.IsOnline() || p.State == po
 // Source reports peers' presence. *presence.View implements it.
 type Source interface {
 	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
+	IsBehindPartition(peerID uint64) bool
 	GetObservationVersion() uint64
 	ListOnlinePeers() []uint64
 }
@@ -86,8 +91,8 @@ type Roster struct {
 	mutex       sync.RWMutex
 	table       Table
 	subscribers []*Changes
-	// distrustCounts is the number of shard leaders that distrust each peer.
-	distrustCounts map[uint64]int
+	// distrustCounts and slowCounts are the numbers of shard leaders that distrust each peer, and that found it slow.
+	distrustCounts, slowCounts map[uint64]int
 	// stablePeers is replaced, never modified. rankedAt is the policy time of that.
 	stablePeers atomic.Pointer[map[uint64]bool]
 	rankedAt    time.Duration
@@ -107,6 +112,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 		return nil, err
 	}
 	r.source, r.distrustCounts, r.onlineTimes = source, map[uint64]int{}, map[uint64]time.Duration{}
+	r.slowCounts = map[uint64]int{}
 	// Nobody observed the peers between the last observation and now.
 	r.advance(time.Duration(history.Root.Meta.LastObservationMs) * time.Millisecond)
 	for index := range r.table.Peers {
@@ -278,11 +284,12 @@ func (r *Roster) refreshAll() {
 func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	state, report := r.source.GetPeer(peerID)
 	peer, observed := r.putPeer(peerID, addMeasuredUplink(report, r.table.Find(peerID).Spec)), policy.Unknown
-	peer.Distrusted = r.distrustCounts[peerID] > 0
+	peer.Distrusted, peer.IsPartitioned = r.distrustCounts[peerID] > 0, state == presence.Unknown && r.source.IsBehindPartition(peerID)
+	peer.IsSlow = r.slowCounts[peerID] > 0
 	switch state {
 	case presence.Online:
 		observed = policy.Online
-		peer.Accepting = report.GetHealth().GetAccepting() && !peer.Distrusted
+		peer.Accepting = report.GetHealth().GetAccepting() && !peer.Distrusted && !peer.IsSlow
 		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
 		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)

@@ -3,15 +3,21 @@ package roster
 // Distrust marks a peer that fails audits, for every shard that this coordinator leads, until each caller has called
 // its restore function once.
 func (r *Roster) Distrust(peerID uint64) (restore func()) {
-	r.addDistrust(peerID, 1)
-	return func() { r.addDistrust(peerID, -1) }
+	return r.markPeer(r.distrustCounts, peerID)
 }
 
-func (r *Roster) addDistrust(peerID uint64, delta int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.distrustCounts[peerID] += delta; r.distrustCounts[peerID] == 0 {
-		delete(r.distrustCounts, peerID)
+// MarkSlow is like Distrust for a peer whose uplink is too slow to serve reads.
+func (r *Roster) MarkSlow(peerID uint64) (restore func()) { return r.markPeer(r.slowCounts, peerID) }
+
+func (r *Roster) markPeer(counts map[uint64]int, peerID uint64) (restore func()) {
+	addCount := func(delta int) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if counts[peerID] += delta; counts[peerID] == 0 {
+			delete(counts, peerID)
+		}
+		r.refresh(peerID, false)
 	}
-	r.refresh(peerID, false)
+	addCount(1)
+	return func() { addCount(-1) }
 }

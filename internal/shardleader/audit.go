@@ -65,6 +65,7 @@ func (m *maintenance) startAudits(ctx context.Context) {
 	for peer, record := range m.auditRecords {
 		m.startFollowUpAudit(ctx, peer, record)
 	}
+	m.forgetOldSlowness()
 	for key := range m.auditQueue {
 		if state := m.volumes[key.volumeID]; state != nil {
 			holder := state.volume.FindPeer(key.peerID)
@@ -137,12 +138,19 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 		return true
 	}
 	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}, samplesChunk: samplesChunk}
+	var duration time.Duration
 	return m.startTask(ctx, kind, slot, func(ctx context.Context) error {
-		if err := m.probeRead(ctx, key, files); err != nil {
+		if err := m.probeRead(ctx, key, files, 1); err != nil {
 			return err
 		}
+		defer func(start time.Time) { duration = time.Since(start) }(time.Now())
 		return m.runCopyJob(ctx, job)
 	}, func(err error) {
+		if samplesChunk && duration >= readProbeTimeout {
+			m.startUplinkProbe(ctx, peer, key, files)
+		} else if samplesChunk && err == nil && job.transferredBytes >= crypt.SealedChunkSize/2 {
+			m.forgetSlowness(peer)
+		}
 		// A timeout of the job is no result: its reads wait behind clients' reads, so a busy peer would fail it.
 		hasPeerFailed := job.hasPeerFailed || errors.Is(err, errReadUnanswered)
 		if err == nil && !job.copied.IsEmpty() || err != nil && hasPeerFailed && peer.IsOnline() {
@@ -151,10 +159,10 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 	})
 }
 
-// probeRead asks a holder for one byte of a file. Such a small message overtakes all bulk data on a link, so a busy
-// uplink does not delay it. The result is errReadUnanswered only if the same route then answers a ping, which
+// probeRead asks a holder for up to maxLength bytes of a file, in the foreground. One byte overtakes all bulk data on a
+// link, and a chunk shares it with clients' reads. The result is errReadUnanswered only if the same route then answers a ping, which
 // rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
-func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set) error {
+func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set, maxLength int64) error {
 	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.getVolume(key.volumeID).Live), 1, unlimitedBytes)
 	if err != nil || len(entries) == 0 {
 		return err
@@ -162,7 +170,7 @@ func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set)
 	route := l.Network.Route(key.peerID)
 	readContext, cancelRead := context.WithTimeout(ctx, readProbeTimeout)
 	defer cancelRead()
-	request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: entries[0].FileId, Length: 1}
+	request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: entries[0].FileId, Length: min(maxLength, entries[0].SealedSize)}
 	if _, _, err = wire.Read.CallWithPayload(readContext, route, request, nil); err == nil || readContext.Err() == nil {
 		return nil
 	}
@@ -171,7 +179,7 @@ func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set)
 	if _, err = wire.Ping.Call(pingContext, route, &wire.PingRequest{HeartbeatIntervalMs: l.Settings.HeartbeatIntervalMs}); err == nil {
 		err = errReadUnanswered
 	}
-	return fmt.Errorf("read one byte from peer %016x: %w", key.peerID, err)
+	return fmt.Errorf("read %d bytes from peer %016x: %w", request.Length, key.peerID, err)
 }
 
 // scoreAudit updates a peer's score, and whether it is distrusted.
@@ -209,6 +217,9 @@ func (m *maintenance) forgetAudits(peer *peerState) {
 func (m *maintenance) forgetAllAudits() {
 	for peer := range m.auditRecords {
 		m.forgetAudits(peer)
+	}
+	for peer := range m.slowPeers {
+		m.forgetSlowness(peer)
 	}
 }
 

@@ -68,11 +68,11 @@ func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClas
 // minServingRate, in bytes per second, delivers one chunk within readProbeTimeout.
 const minServingRate = crypt.SealedChunkSize / int64(readProbeTimeout/time.Second)
 
-// isTooSlow needs both rates to be low: a peer with a monthly cap sends faster than it declares, and a measurement can
-// be older than a raised limit.
+// isTooSlow needs a failed probe, or both reported rates to be low: a peer with a monthly cap sends faster than it
+// declares, and a measurement can be older than a raised limit.
 func isTooSlow(peer *roster.Peer) bool {
 	declared, measured := peer.Spec.GetUplinkBytesPerSecond(), peer.Spec.GetMeasuredUplinkBytesPerSecond()
-	return min(declared, measured) > 0 && max(declared, measured) < minServingRate
+	return peer.IsSlow || min(declared, measured) > 0 && max(declared, measured) < minServingRate
 }
 
 func (c holderClass) includes(required holderClass) bool { return c&required == required }

@@ -30,7 +30,7 @@ type destinationFailure struct {
 	failureCount, refusalCount int
 	retryTime                  time.Time
 	lastErr                    error
-	// refusedFiles is the files for which the peer had no space.
+	// refusedFiles is the files for which the peer had no space, or that it refused in transientRefusalCount transfers.
 	refusedFiles seqset.Set
 }
 
@@ -67,7 +67,9 @@ func (m *maintenance) finishTransfer(state *volumeState, slot *taskSlot, job *co
 		slot.retryTime, slot.failureCount = time.Time{}, 0
 	case job.hasPeerFailed && job.transferredBytes > 0:
 		// A job whose sources returned nothing is no evidence against its destination.
-		failure.refusalCount++
+		if failure.refusalCount++; failure.refusalCount >= transientRefusalCount {
+			failure.refusedFiles = job.files.Subtract(job.copied)
+		}
 	}
 	if failure.isPersistent() {
 		// The delay outlasts an attempt at each of the other failing peers, so that a further peer gets its turn.

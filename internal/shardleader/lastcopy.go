@@ -246,20 +246,33 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 // verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
 // pack whose file was deleted, and checks that only for a proof. One of release 1 gives none.
 func (l *Leader) verifyStoredCopies(ctx context.Context, job *copyJob) error {
+	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
+	err := l.proveStorage(ctx, job, job.files)
+	if code := link.GetCode(err); err != nil && code != link.CodeNotFound && code != link.CodeCorrupt {
+		return err
+	}
 	readErr := l.runCopyJob(ctx, job)
+	if err := l.proveStorage(ctx, job, job.copied); err != nil {
+		job.copied = ""
+		return err
+	}
+	return readErr
+}
+
+// proveStorage asks a job's one source for a proof of the first live one of generations.
+func (l *Leader) proveStorage(ctx context.Context, job *copyJob, generations seqset.Set) error {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	for {
-		files, generation, err := l.readManifest(job.volumeID, job.copied.Intersect(l.getVolume(job.volumeID).Live), 1, unlimitedBytes)
+		files, generation, err := l.readManifest(job.volumeID, generations.Intersect(l.getVolume(job.volumeID).Live), 1, unlimitedBytes)
 		if err == nil && len(files) > 0 {
 			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: wire.NewProofNonce()}
 			_, err = wire.Prove.Call(ctx, l.Network.Route(job.sourcePeerIDs[0]), request)
 		}
 		switch {
 		case err == nil || link.GetCode(err) == link.CodeInvalid:
-			return readErr
+			return nil
 		case len(files) == 0 || !generation.Intersect(l.getVolume(job.volumeID).Live).IsEmpty():
-			job.copied = ""
 			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
 		}
 	}

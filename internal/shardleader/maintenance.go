@@ -105,6 +105,7 @@ type maintenance struct {
 	inventoryQueue              map[*peerState]struct{}
 	auditQueue                  map[holderKey]struct{}
 	auditRecords                map[*peerState]*auditRecord
+	slowPeers                   map[*peerState]*slowness
 	releases                    releaseTable
 	totals                      totals
 	departures                  departureMeter
@@ -117,6 +118,7 @@ func newMaintenance(leader *Leader) *maintenance {
 		volumes: map[uint64]*volumeState{}, peers: map[uint64]*peerState{},
 		dirty: map[*volumeState]struct{}{}, working: map[*volumeState]struct{}{}, auditRecords: map[*peerState]*auditRecord{},
 		inventoryQueue: map[*peerState]struct{}{}, auditQueue: map[holderKey]struct{}{}, releases: releaseTable{},
+		slowPeers: map[*peerState]*slowness{},
 	}
 	volumes, stopVolumes := m.Shard.WatchVolumes(m.volumeChanges.Put)
 	peerChanges, stopPeers := m.Roster.Subscribe()

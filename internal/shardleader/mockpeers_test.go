@@ -10,11 +10,14 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/changeset"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -98,7 +101,9 @@ type mockPeer struct {
 	spec                               *wire.PeerSpec
 	isOnline, hasExpired               bool
 	lastSeen                           time.Time
-	packs                              map[uint64]*mockPack
+	// isPartitioned makes the view report an offline peer as unknown.
+	isPartitioned bool
+	packs         map[uint64]*mockPack
 
 	// readCode, if not zero, fails every read. claims are listed in inventories in addition to the disk's contents.
 	readCode                     link.Code
@@ -350,8 +355,15 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 				InventoryVersion: peer.inventoryVersion, MeasuredUplinkBytesPerSecond: peer.getReportedUplink(),
 			},
 		}
+	case peer.isPartitioned:
+		return presence.Unknown, nil
 	}
 	return presence.Offline, nil
+}
+
+func (n *mockNetwork) IsBehindPartition(peerID uint64) (isPartitioned bool) {
+	n.withLock(func() { isPartitioned = n.peers[peerID-1].isPartitioned })
+	return isPartitioned
 }
 
 func (n *mockNetwork) GetObservationVersion() (version uint64) {
@@ -402,6 +414,9 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 		if n.blockIf(ctx, peerID, func(peer *mockPeer) bool { return slices.Contains(peer.blockedMethods, request.Method) }) {
 			return link.Response{}, ctx.Err()
 		}
+		if delay := n.computeReadTime(peerID, request); delay > 0 && !syncutil.Sleep(ctx, delay) {
+			return link.Response{}, ctx.Err()
+		}
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		peer := n.peers[peerID-1]
@@ -411,6 +426,17 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 		defer n.observer.observeRequest(peer)
 		return n.newPeerMux(peer).Call(context.WithoutCancel(ctx), request)
 	})
+}
+
+// computeReadTime returns the time for which a request occupies the peer's uplink.
+func (n *mockNetwork) computeReadTime(peerID uint64, request link.Request) (duration time.Duration) {
+	read := &wire.ReadRequest{}
+	n.withLock(func() {
+		if uplink := n.peers[peerID-1].uplink; uplink > 0 && request.Method == wire.Read.ID && proto.Unmarshal(request.Header, read) == nil {
+			duration = time.Duration(read.Length) * time.Second / time.Duration(uplink)
+		}
+	})
+	return duration
 }
 
 func checkMockToken(token int64) error {
@@ -540,6 +566,8 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 		for _, file := range request.Files {
 			if uplink := n.peers[request.SourcePeerIds[0]-1].uplink; uplink > 0 && !request.SamplesChunk {
 				duration += time.Duration(file.SealedSize) * time.Second / time.Duration(uplink)
+			} else if uplink > 0 {
+				duration += time.Duration(min(file.SealedSize, crypt.SealedChunkSize)) * time.Second / time.Duration(uplink)
 			}
 		}
 	})

@@ -17,6 +17,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// A release replaces a remaining holder whose verification has failed maxVerificationFailures times in a row.
+const maxVerificationFailures = 3
+
 // releaseStep is one task towards a release. finish, which may be nil, runs on the maintenance goroutine.
 type releaseStep struct {
 	run    func(context.Context) error
@@ -27,9 +30,10 @@ type releaseStep struct {
 
 // verification is the files that one boot of a holder returned intact since startTime.
 type verification struct {
-	files     seqset.Set
-	bootID    uint64
-	startTime time.Time
+	files        seqset.Set
+	bootID       uint64
+	startTime    time.Time
+	failureCount int
 }
 
 // redundancy counts the copies and the churn groups of the files that a releasing holder has.
@@ -71,13 +75,14 @@ type remainingHolder struct {
 	group int32
 }
 
-// listRemainingHolders returns the holders that are presumed reachable, in random order. Those that release
-// the volume are omitted unless includesLeaving is set.
+// listRemainingHolders returns the holders that are presumed reachable and not behind a partition, in random order.
+// Those that release the volume are omitted unless includesLeaving is set.
 func (m *maintenance) listRemainingHolders(volume *catalog.Volume, includesLeaving bool) (holders []remainingHolder) {
 	m.Roster.Read(func(table *roster.Table) {
 		for _, index := range m.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
-			if peer := m.peers[holder.PeerID]; m.getAssessedClass(holder).includes(classWritable|classPresumed) && (includesLeaving || !m.isReleasing(peer, volume.ID)) {
+			peer := m.peers[holder.PeerID]
+			if m.getAssessedClass(holder).includes(classWritable|classPresumed) && !peer.IsPartitioned && (includesLeaving || !m.isReleasing(peer, volume.ID)) {
 				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
 			}
 		}
@@ -91,11 +96,24 @@ func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holde
 	if !volume.Pending.IsEmpty() {
 		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
 	}
-	step, err := m.planStepWithHolders(state, leaving, progress, m.listRemainingHolders(volume, false))
+	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {
+		holder := volume.FindPlacement(placement)
+		return holder == nil || m.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
+	})
+	holders := m.listRemainingHolders(volume, false)
+	// A failing holder is asked again only if it cannot be replaced.
+	if working := slices.DeleteFunc(slices.Clone(holders), func(holder remainingHolder) bool {
+		return progress.verified[holder.Placement].failureCount >= maxVerificationFailures
+	}); len(working) < len(holders) {
+		if step, err := m.planStepWithHolders(state, leaving, progress, working); err == nil && !m.lacksSlot(volume, step) {
+			return step, nil
+		}
+	}
+	step, err := m.planStepWithHolders(state, leaving, progress, holders)
 	if err != nil {
 		return step, cmp.Or(state.findDestinationError(), err)
 	}
-	if step.job == nil || step.job.destination.State != catalog.HolderStaged || !step.job.files.Intersect(m.listFilesWithFreeSlot(volume)).IsEmpty() {
+	if !m.lacksSlot(volume, step) {
 		return step, nil
 	}
 	// Leaving holders may have the slots that their replacements need. They then go one at a time: beginDrop lets only one of
@@ -107,16 +125,17 @@ func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holde
 	return step, state.findDestinationError()
 }
 
+// lacksSlot reports whether step copies to a new holder, for which none of its files has a slot.
+func (m *maintenance) lacksSlot(volume *catalog.Volume, step releaseStep) bool {
+	return step.job != nil && step.job.destination.State == catalog.HolderStaged && step.job.files.Intersect(m.listFilesWithFreeSlot(volume)).IsEmpty()
+}
+
 // planStepWithHolders returns the drop if holders are verified, else their verification if they suffice on record, else a copy.
 func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
 	volume, floor := state.volume, int(m.Settings.Floor)
 	// Bytes that failed verification may still be the best that is left of a file.
 	files := volume.ListCopies(leaving).Union(leaving.Corrupt)
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
-	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {
-		holder := volume.FindPlacement(placement)
-		return holder == nil || m.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
-	})
 	for _, holder := range holders {
 		copies := volume.ListCopies(holder.Holder)
 		expected.add(holder.group, copies.Union(state.listArrivingFiles(holder.Holder)))
@@ -180,6 +199,9 @@ func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.
 			for placement, job := range jobs {
 				result := cmp.Or(progress.verified[placement], verification{bootID: bootIDs[placement], startTime: time.Now()})
 				result.files = result.files.Union(job.copied)
+				if result.failureCount++; job.files.Subtract(job.copied).Intersect(m.getVolume(volume.ID).Live).IsEmpty() {
+					result.failureCount = 0
+				}
 				progress.verified[placement] = result
 				m.noteRemainingCopies(makeHolderKey(volume, leaving), job.sourcePeerIDs[0], job.copied)
 			}

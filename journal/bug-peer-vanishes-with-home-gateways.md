@@ -1,0 +1,13 @@
+# A peer that vanished with both home gateways counted as a copy for ever
+
+**Found by** a model developer, while fixing [a related bug](bug-departure-forgotten.md).
+
+**Symptom.** The peer stayed `unknown` until one of those gateways returned or was removed. Its copies counted toward `floor`, and it never expired.
+
+**Cause.** Only a home gateway, or a report of its departure, could show a peer as offline.
+
+**Fix.** A running peer links to the next gateway when its homes do not answer. So one that no gateway lists is offline once both homes have been lost for 10 minutes and another gateway is settled.
+
+**Test.** `TestPeerThatVanishesWithBothHomeGatewaysBecomesOffline`.
+
+**Cost.** If the coordinators cannot reach two gateways that the peers still reach, those gateways' own peers depart after 10 minutes. That is the [long partition](bug-partition-starts-repairs.md).
