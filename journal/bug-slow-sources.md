@@ -14,7 +14,7 @@
 
 The leader cannot see the progress within a batch without a streamed response, so a slow source can still waste the attempts that teach the timeouts.
 
-**Still possible.** 32 slow sources, or about 20 slow destinations, can fill one gateway's buffers.
+Many slow peers together have [their own limit](bug-slow-peers-fill-copy-buffers.md).
 
 **Cost.** All shards together read at most 4 MiB for each round trip from one source through one gateway. A slow transfer sends its destination up to 1 MiB more every 40 s,
 and the gateway keeps that part in memory.

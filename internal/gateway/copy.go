@@ -143,17 +143,31 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		chunks := getPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
 		// The peers' limits come first, so that the parts which wait for a slow one hold few of the shared buffers.
+		source := g.health.GetPeer(j.getFirstSource())
 		var reservation *health.CopyReservation
 		if writer != nil {
 			var err error
-			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, length); err != nil {
+			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, source, length); err != nil {
 				return err
 			}
 			defer reservation.Release()
+			if writer.peer.DestinationPace.IsSlow() {
+				if err := g.slowDestinationBuffers.Acquire(ctx, length); err != nil {
+					return err
+				}
+				defer g.slowDestinationBuffers.Release(length)
+			}
 		}
-		releaseWindow, err := g.health.GetPeer(j.getFirstSource()).AcquireCopyWindow(ctx, length)
+		releaseWindow, err := source.AcquireCopyWindow(ctx, length)
 		if err != nil {
 			return err
+		}
+		if source.SourcePace.IsSlow() {
+			if err := g.slowSourceBuffers.Acquire(ctx, length); err != nil {
+				releaseWindow()
+				return err
+			}
+			defer g.slowSourceBuffers.Release(length)
 		}
 		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
 			releaseWindow()
@@ -171,9 +185,12 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err != nil || writer == nil {
 			return err
 		}
-		part := newSealedPart(sealed)
+		part, finishTransfer := newSealedPart(sealed), writer.peer.DestinationPace.BeginTransfer()
 		if err = writer.appendPart(ctx, index, part); err == nil {
 			refresher.recordAppend(index, part)
+			finishTransfer(length)
+		} else {
+			finishTransfer(0)
 		}
 		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
 			// The other files would use the source's uplink for nothing.
@@ -263,7 +280,11 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 			return j.readFromSource(ctx, cipher, file, peerID, chunk)
 		})
 	}
-	defer func(start time.Time) { peer.RecordCopyRead(time.Since(start)) }(time.Now())
+	finishTransfer := peer.SourcePace.BeginTransfer()
+	defer func(start time.Time) {
+		peer.RecordCopyRead(time.Since(start))
+		finishTransfer(int64(len(sealed)))
+	}(time.Now())
 	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
 	err = peer.GuardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {

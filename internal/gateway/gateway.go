@@ -31,6 +31,8 @@ const (
 	// Streamed transfers wait for these budgets, one part at a time.
 	writeBufferBytes = 512 << 20
 	copyBufferBytes  = 128 << 20
+	// slowCopyBufferBytes is the share of copyBufferBytes for parts from slow sources, and again for parts to slow destinations.
+	slowCopyBufferBytes = 48 << 20
 
 	directoryTimeout = 2 * time.Second
 	// catalogTimeout outlasts a leader election, and bounds the time to refuse an upload without a quorum.
@@ -63,9 +65,10 @@ type Gateway struct {
 	locator   *locator
 	admission *admissionControl
 
-	uploadMemory              admission.Budget
-	backgroundUploads         cancelQueue
-	writeBuffers, copyBuffers *semaphore.Weighted
+	uploadMemory                              admission.Budget
+	backgroundUploads                         cancelQueue
+	writeBuffers, copyBuffers                 *semaphore.Weighted
+	slowSourceBuffers, slowDestinationBuffers *semaphore.Weighted
 
 	shards     atomic.Pointer[[]*shard]
 	shardsOnce sync.Once
@@ -90,17 +93,19 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
 	}
 	g := &Gateway{
-		key:               config.Key,
-		peers:             config.Peers,
-		cluster:           config.Cluster,
-		address:           config.Address,
-		getGateway:        config.GetGateway,
-		logger:            cmp.Or(config.Logger, slog.Default()),
-		maxFileBytes:      cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		uploadMemory:      admission.Budget{Limit: uploadMemoryBytes},
-		backgroundUploads: cancelQueue{limit: maxBackgroundUploads},
-		writeBuffers:      semaphore.NewWeighted(writeBufferBytes),
-		copyBuffers:       semaphore.NewWeighted(copyBufferBytes),
+		key:                    config.Key,
+		peers:                  config.Peers,
+		cluster:                config.Cluster,
+		address:                config.Address,
+		getGateway:             config.GetGateway,
+		logger:                 cmp.Or(config.Logger, slog.Default()),
+		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},
+		backgroundUploads:      cancelQueue{limit: maxBackgroundUploads},
+		writeBuffers:           semaphore.NewWeighted(writeBufferBytes),
+		copyBuffers:            semaphore.NewWeighted(copyBufferBytes),
+		slowSourceBuffers:      semaphore.NewWeighted(slowCopyBufferBytes),
+		slowDestinationBuffers: semaphore.NewWeighted(slowCopyBufferBytes),
 	}
 	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
 	g.tombstonesChanged, g.tombstoneSources = make(chan struct{}, 1), newTombstoneSources(g)

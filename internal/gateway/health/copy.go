@@ -26,7 +26,11 @@ const (
 
 // AcquireCopyWindow waits until a background read of length bytes may be sent to the peer. The caller must call release.
 func (p *Peer) AcquireCopyWindow(ctx context.Context, length int64) (release func(), err error) {
-	weight := min(max(length, minCopyReadBytes), copyWindowBytes)
+	weight := max(length, minCopyReadBytes)
+	if !p.SourcePace.isFast() {
+		weight *= copyWindowBytes / wire.PartSize // One part fills the window.
+	}
+	weight = min(weight, copyWindowBytes)
 	if err := p.copyWindow.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
@@ -41,14 +45,21 @@ type CopyReservation struct {
 	expiry *time.Timer
 }
 
-// ReserveCopyBacklog waits until a part of length bytes may be read for the peer. The caller must call Release.
-func (p *Peer) ReserveCopyBacklog(ctx context.Context, length int64) (*CopyReservation, error) {
+// ReserveCopyBacklog waits until a part of length bytes may be read from source for the peer. The caller must call Release.
+func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64) (*CopyReservation, error) {
 	for {
-		backlog := p.copyBacklog.Load()
-		if backlog < copyBacklogBytes && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {
-			return &CopyReservation{&p.copyBacklog, length, time.AfterFunc(copyReservationTimeout, func() { p.copyBacklog.Add(-length) })}, nil
+		backlog, limit := p.copyBacklog.Load(), int64(copyBacklogBytes)
+		if !p.DestinationPace.isFast() {
+			limit = wire.PartSize / 2 // One part exceeds it.
 		}
-		if backlog >= copyBacklogBytes && !syncutil.Sleep(ctx, copyBacklogInterval) {
+		if backlog < limit && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {
+			timeout := copyReservationTimeout
+			if source.SourcePace.IsSlow() {
+				timeout = 0
+			}
+			return &CopyReservation{&p.copyBacklog, length, time.AfterFunc(timeout, func() { p.copyBacklog.Add(-length) })}, nil
+		}
+		if backlog >= limit && !syncutil.Sleep(ctx, copyBacklogInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestManySlowPeersDoNotDelayOtherCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowCount  int
+		areSources bool
+		// warmUp lets the gateway measure the peers.
+		warmUp time.Duration
+	}{
+		"new sources":        {48, true, time.Second},
+		"new destinations":   {48, false, time.Second},
+		"known sources":      {140, true, 70 * time.Second},
+		"known destinations": {140, false, 70 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 3+test.slowCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				const fastSourceID, idleSourceID, idleDestinationID = 1, 2, 3
+				large, small := c.addFile(1, 8*partBytes, fastSourceID), c.addFile(2, 50_000, idleSourceID)
+				ctx, cancel := context.WithCancel(t.Context())
+				var jobs sync.WaitGroup
+				for index, peer := range c.peers[idleDestinationID:] {
+					peerID := uint64(idleDestinationID + 1 + index)
+					if test.areSources {
+						peer.setCopy(large.id, c.peers[fastSourceID-1].getCopy(large.id))
+						peer.uplink.Store(wire.PartSize / 30)
+						jobs.Go(func() { copyTestFiles(ctx, g, peerID, 0, large) })
+					} else {
+						peer.downlink.Store(wire.PartSize / 30)
+						jobs.Go(func() { copyTestFiles(ctx, g, fastSourceID, peerID, large) })
+					}
+				}
+				time.Sleep(test.warmUp)
+				if start := time.Now(); !copyTestFiles(ctx, g, idleSourceID, idleDestinationID, small) || time.Since(start) > time.Second {
+					t.Errorf("the copy between the idle peers failed or took %v; expected at most 1 s", time.Since(start))
+				}
+				cancel()
+				jobs.Wait()
+				time.Sleep(time.Minute) // The mocks' messages in progress end.
+			})
+		})
+	}
+}
