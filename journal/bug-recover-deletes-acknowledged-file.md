@@ -47,10 +47,6 @@ shows that deletes still apply, and `TestRestoreOfDeleteKeepsLaterAcknowledgemen
 a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. Each later delete leaves 64 more on each holder.
 A deleted file stays if it had a number and fewer than two holders have the delete's. One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
 
-**Still open, by the code.** After a *second* rollback only the peers' marks remain, and a mark is sent once. There is none if the leader stopped right after its answer
-without a known rollback, or if a copy or move ran while no peer was online, unless `recover` ran before the second rollback.
+A mark was at first sent once, and without a requirement. [A later fix](bug-copies-without-marks.md) changed that, and the costs above.
 
 Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target`, or 503 in a cluster with too few other peers. So does a kept file without a copy (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).
-
-A copy that is moved later gets no mark, so a second restore can remove it if no marked peer is online during `recover` (`TestMovedCopyOutlastsSecondRestore`, an expected failure;
-found by a model tester). The fix left to try sends the mark with every copy.

@@ -14,32 +14,33 @@ import (
 // PendingMark is a mark that the leader sends to a volume's holders.
 type PendingMark struct {
 	VolumeID uint64
-	// IsAwaited is set after a known rollback. The leader then sends the mark before it answers.
-	IsAwaited bool
+	// RequiredCount holders that have a copy must store the mark before the leader reports the command's success.
+	RequiredCount int
 	wire.Mark
 }
 
 // NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation.
 func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
-	return meta.CatalogVersion >= wire.CatalogVersion3 && !isOfCurrentTerm(meta, file.VolumeId) && file.Generation <= meta.GenerationBase
+	return meta.CatalogVersion >= wire.CatalogVersion3 && !IsOfCurrentTerm(meta, file.VolumeId) && file.Generation <= meta.GenerationBase
 }
 
 // markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.
-func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord) {
-	if !NeedsAcknowledgement(t.meta, file) {
-		return
-	}
-	isInherited := t.getVolume(file.VolumeId).Inherited.Contains(file.Generation)
-	if isInherited || file.Acknowledgement != t.meta.GenerationBase {
+func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord, requiredCount int) {
+	if NeedsAcknowledgement(t.meta, file) {
 		file.Acknowledgement = t.meta.GenerationBase
-		t.addPendingMark(file)
-		t.marks[len(t.marks)-1].IsAwaited = isInherited
+		t.marks = append(t.marks, MakePendingMark(file, requiredCount))
 	}
 }
 
+// MakePendingMark returns the mark of a file's last acknowledgement.
+func MakePendingMark(file *catalogpb.FileRecord, requiredCount int) PendingMark {
+	return PendingMark{file.VolumeId, requiredCount, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}}
+}
+
+// addPendingMark repeats a mark for which no client waits.
 func (t *shardTransaction) addPendingMark(file *catalogpb.FileRecord) {
 	if file.Acknowledgement != 0 {
-		t.marks = append(t.marks, PendingMark{file.VolumeId, true, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}})
+		t.marks = append(t.marks, MakePendingMark(file, 0))
 	}
 }
 
@@ -48,7 +49,7 @@ func (t *shardTransaction) acknowledgeFile(command *wire.GenerationRequest) Resu
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
 		return reject(link.CodeNotFound, "generation %d of volume %016x is not live", command.Generation, command.VolumeId)
 	}
-	t.markAcknowledged(file)
+	t.markAcknowledged(file, wire.AcknowledgementGroups)
 	t.write(makeFileKey(command.FileId), file)
 	return Result{}
 }
@@ -80,6 +81,7 @@ func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolum
 			fileID := t.readManifestEntry(volume.ID, generation).FileId
 			if file := t.readFile(fileID); file.Acknowledgement < listed {
 				file.Acknowledgement = listed
+				t.addPendingMark(file)
 				t.write(makeFileKey(fileID), file)
 			}
 		}

@@ -48,8 +48,8 @@ func TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback(t *testing.T) {
 					s.detectRollbackFromPeers()
 				}
 				result := acknowledge(s, file)
-				if requireSuccess(t, result.Err); len(result.Marks) != 1 || result.Marks[0].IsAwaited != isDetected {
-					t.Fatalf("the marks for the peers are %v; expected one, awaited only after the detection", result.Marks)
+				if requireSuccess(t, result.Err); len(result.Marks) != 1 || result.Marks[0].RequiredCount == 0 {
+					t.Fatalf("the marks for the peers are %v; expected one that a holder must store", result.Marks)
 				}
 				s.detectRollbackFromPeers()
 				if result := s.applyTombstones(file, &wire.MarkSummary{}); !s.isCommitted(1) || len(result.Recovery.KeptFiles) != 1 || len(result.Marks) != 1 {

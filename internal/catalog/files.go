@@ -187,13 +187,19 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			}
 		}
 	}
-	t.addReference(command.FileId, file, command.Reference)
+	t.markAcknowledged(file, wire.AcknowledgementGroups)
+	t.writeReference(command.FileId, file, command.Reference)
 	t.write(makeFileKey(command.FileId), file)
 	return Result{File: file, Changed: created}
 }
 
+// addReference acknowledges a file without an upload, so one holder with a copy suffices.
 func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
-	t.markAcknowledged(file)
+	t.markAcknowledged(file, 1)
+	t.writeReference(fileID, file, reference)
+}
+
+func (t *shardTransaction) writeReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
 	if len(reference) == 0 {
 		file.HasHashReference = true
 	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {

@@ -107,7 +107,7 @@ func isRedundant(volume *Volume, holder *Holder) bool {
 	uncovered := volume.ListCopies(holder).Union(holder.Corrupt)
 	for _, other := range volume.Holders {
 		if other.Placement != holder.Placement && other.IsWritable() {
-			uncovered = uncovered.Intersect(other.Missing)
+			uncovered = uncovered.Intersect(listIrreplaceable(holder, &other))
 		}
 	}
 	return uncovered.IsEmpty()
@@ -119,6 +119,7 @@ func (t *shardTransaction) updateCopies(command *catalogpb.UpdateCopies) {
 	for _, update := range command.Updates {
 		if volume := t.getVolume(update.VolumeId); volume != nil {
 			t.applyCopyUpdate(volume, update)
+			t.updateUnmarked(t.getVolume(volume.ID), update)
 		}
 	}
 }
@@ -156,6 +157,7 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 	if !listed.IsEmpty() {
 		holder.Unremoved = holder.Unremoved.Union(listed.Intersect(volume.ListDead()).Subtract(volume.Purged))
 	}
+	holder.Unmarked = holder.Unmarked.Union(t.selectAcknowledged(volume, current.Missing.Subtract(holder.Missing)))
 	if found := holder.Unreserved.Intersect(volume.ListCopies(&holder)); !found.IsEmpty() {
 		t.editVolume(volume.ID).giveSlots(&holder, found)
 	}

@@ -115,7 +115,7 @@ func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set
 
 // isRecoverable reports whether a lost history may have written to a volume.
 func isRecoverable(meta *catalogpb.ShardMeta, volumeID uint64) bool {
-	isCurrent := isOfCurrentTerm(meta, volumeID) || meta.History == nil && wire.GetVolumeTag(volumeID) == meta.Epoch
+	isCurrent := IsOfCurrentTerm(meta, volumeID) || meta.History == nil && wire.GetVolumeTag(volumeID) == meta.Epoch
 	return meta.GenerationBase > 0 && wire.GetVolumeShard(volumeID) == meta.Shard && !isCurrent
 }
 

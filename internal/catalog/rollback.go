@@ -34,6 +34,7 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 		t.write(makeKey(prefixTermEnd, t.meta.History.TermId), wrapperspb.UInt64(t.meta.History.ChangeCount))
 		t.meta.History.TermId = command.BeginTermId
 		t.advanceNumberBases(now)
+		t.skipEarlierVolumes()
 	case *wire.HistoryCommand_BeginRollback:
 		if t.applyDetectedRollback(command.BeginRollback.LostPosition, now) && command.BeginRollback.ClosesPublicBuckets && t.meta.Shard == 0 {
 			return Result{ClosedBuckets: t.closePublicBuckets()}
@@ -94,7 +95,7 @@ func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosit
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
 	t.fail(err)
 	for _, volumeID := range volumeIDs {
-		if !isOfCurrentTerm(t.meta, volumeID) {
+		if !IsOfCurrentTerm(t.meta, volumeID) {
 			t.restoreVolume(t.editVolume(volumeID))
 		}
 	}

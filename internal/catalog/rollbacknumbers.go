@@ -17,6 +17,8 @@ const (
 	placementsPerSecond  = 2
 	// minPlacementGap separates the placement numbers after a known rollback from earlier ones, whatever the clock says.
 	minPlacementGap = 1 << 16
+	// placementsPerVolume derives a volume counter from the placement base: one in 4 s, and at most half of its range.
+	placementsPerVolume = 8
 )
 
 var numberingOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -56,10 +58,18 @@ func (t *shardTransaction) adoptNumberBases(position *wire.HistoryPosition) {
 	t.meta.PlacementBase = max(t.meta.PlacementBase, position.PlacementBase)
 }
 
-// isOfCurrentTerm reports whether the shard's current term created a volume, which then has no lost history.
-func isOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
+// IsOfCurrentTerm reports whether the shard's current term created a volume, which then has no lost history.
+func IsOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
 	termID := meta.History.GetTermId()
-	return termID != 0 && wire.GetVolumeTag(volumeID) == wire.GetTermTag(termID)
+	return termID != 0 && wire.GetVolumeTag(volumeID) == wire.GetTermTag(termID) && volumeID&wire.MaxVolumeCounter >= meta.FirstVolumeCounter
+}
+
+// skipEarlierVolumes separates a new term's volumes from those of an earlier term that drew the same tag.
+func (t *shardTransaction) skipEarlierVolumes() {
+	if t.hasCatalogVersion3() {
+		t.meta.NextVolumeCounter = max(t.meta.NextVolumeCounter, uint64(t.meta.PlacementBase/placementsPerVolume)+1)
+		t.meta.FirstVolumeCounter = t.meta.NextVolumeCounter
+	}
 }
 
 // skipEarlierGenerations moves a volume past every generation that a lost history may have issued. After a rollback
@@ -67,7 +77,7 @@ func isOfCurrentTerm(meta *catalogpb.ShardMeta, volumeID uint64) bool {
 func (t *shardTransaction) skipEarlierGenerations(volume *Volume) {
 	switch base := t.meta.GenerationBase; {
 	case t.meta.History == nil:
-	case !isOfCurrentTerm(t.meta, volume.ID):
+	case !IsOfCurrentTerm(t.meta, volume.ID):
 		t.skipEarlierNumbers(volume)
 	case t.hasCatalogVersion3() && t.meta.History.RollbackTimeMs != 0 && volume.LastGeneration < base:
 		volume.Purged, volume.LastGeneration = volume.Purged.Union(seqset.Range(volume.LastGeneration+1, base+1)), base
@@ -76,7 +86,7 @@ func (t *shardTransaction) skipEarlierGenerations(volume *Volume) {
 
 // skipEarlierPlacements moves a volume past every placement number that a lost history may have issued.
 func (t *shardTransaction) skipEarlierPlacements(volume *Volume) {
-	if t.meta.History != nil && !isOfCurrentTerm(t.meta, volume.ID) {
+	if t.meta.History != nil && !IsOfCurrentTerm(t.meta, volume.ID) {
 		volume.LastPlacement = max(volume.LastPlacement, t.meta.PlacementBase)
 	}
 }

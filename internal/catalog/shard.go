@@ -48,7 +48,7 @@ type Result struct {
 	Recovery *wire.RecoverVolumeResponse
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
-	// Marks are those of the whole command, or of a whole CommandBatch.
+	// Marks are those of the command, including all commands of a CommandBatch.
 	Marks []PendingMark
 	// ClosedBuckets were public before a rollback was recorded.
 	ClosedBuckets []string
@@ -155,7 +155,9 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_Batch:
 		result.Batch = make([]Result, len(command.Batch.Commands))
 		for index, inner := range command.Batch.Commands {
+			firstMarkIndex := len(t.marks)
 			result.Batch[index] = t.applyCommand(inner)
+			result.Batch[index].Marks = t.marks[firstMarkIndex:]
 		}
 	default:
 		t.fail(errors.New("shard command has an unknown type; upgrade this coordinator"))

@@ -2,37 +2,55 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // Two random term IDs have the same tag with a probability of 2^-24.
 func TestTermWithTagOfLostTermRepeatsNoGeneration(t *testing.T) {
-	lostTermID := uint64(wire.GetVolumeTag(lostVolumeID))
-	isRepeated := func(termID uint64) bool {
-		lost, shard := openTestShard(t), openTestShard(t)
-		defer lost.close()
-		defer shard.close()
-		beginTerm := func(shard *testShard, termID uint64) {
-			shard.execute(&wire.HistoryCommand{TimeMs: testRestoreTime.UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: termID}})
-		}
-		for _, replica := range []*testShard{lost, shard} {
-			beginTerm(replica, lostTermID)
-			replica.upload(makeFileID(1), lostVolumeID, "")
-		}
-		lostFile := lost.upload(makeFileID(2), lostVolumeID, "")
-		beginTerm(shard, termID)
-		return shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(3), SealedSize: 100, VolumeId: lostVolumeID}).File.Generation == lostFile.Generation
+	lost, restored := openHistoryShard(t), openHistoryShard(t)
+	defer lost.close()
+	defer restored.close()
+	lost.uploadTo(1, 0)
+	restored.uploadTo(1, 0)
+	inKnownVolume := lost.uploadTo(2, 0)
+	lost.openVolume()
+	inLostVolume := lost.uploadTo(3, 0)
+
+	restored.now = restored.now.Add(time.Minute)
+	termID := lost.GetMeta().History.TermId + wire.MaxEpoch + 1
+	restored.applyHistory(&wire.HistoryCommand{Command: &wire.HistoryCommand_BeginTermId{BeginTermId: termID}})
+	if file := restored.uploadTo(4, 0); file.VolumeId != inKnownVolume.VolumeId || file.Generation <= inKnownVolume.Generation {
+		t.Errorf("the upload has the record %v; expected a later generation than %v", file, inKnownVolume)
 	}
-	if isRepeated(lostTermID + 1) {
-		t.Fatal("a term with another tag repeated a generation of the lost history")
+	restored.openVolume()
+	if file := restored.uploadTo(5, 0); file.VolumeId == inLostVolume.VolumeId {
+		t.Errorf("volume %016x was created again", file.VolumeId)
 	}
+	if unknown, _ := restored.GetRecoveryState(inLostVolume.VolumeId); !unknown.Contains(inLostVolume.Generation) {
+		t.Errorf("generation %d of the lost volume %016x cannot be recovered", inLostVolume.Generation, inLostVolume.VolumeId)
+	}
+}
+
+func TestTermWithTagOfLostTermRepeatsNoVolumeOfBurst(t *testing.T) {
+	lost, restored := openHistoryShard(t), openHistoryShard(t)
+	defer lost.close()
+	defer restored.close()
+	lostVolumeIDs := []uint64{lost.uploadTo(1, 0).VolumeId}
+	for range 100 {
+		lost.openVolume()
+		lostVolumeIDs = append(lostVolumeIDs, lost.volumeIDs[len(lost.volumeIDs)-1])
+	}
+	restored.now = restored.now.Add(time.Minute)
+	restored.applyHistory(&wire.HistoryCommand{Command: &wire.HistoryCommand_BeginTermId{BeginTermId: lost.GetMeta().History.TermId + wire.MaxEpoch + 1}})
+	restored.openVolume()
 	var symptom error
-	if termID := lostTermID + wire.MaxEpoch + 1; isRepeated(termID) {
-		symptom = fmt.Errorf("term %x repeated a generation of the lost term %x", termID, lostTermID)
+	if volumeID := restored.uploadTo(2, 0).VolumeId; slices.Contains(lostVolumeIDs, volumeID) {
+		symptom = fmt.Errorf("volume %016x was created again", volumeID)
 	}
-	testutil.ExpectFailure(t, "Two terms with the same random tag", symptom)
+	testutil.ExpectFailure(t, "a term draws the tag of a lost term whose volume counter is ahead of the clock", symptom)
 }

@@ -41,6 +41,8 @@ type Holder struct {
 	Unremoved seqset.Set
 	// Unreserved is the live and pending generations of which the holder has no slot, and so no copy.
 	Unreserved seqset.Set
+	// Unmarked is the live generations of whose last acknowledgement the peer may lack the mark.
+	Unmarked seqset.Set
 }
 
 // SelectReserved returns those of files of which the holder has a slot that it is not giving up.
@@ -165,7 +167,7 @@ func (v *Volume) killGeneration(generation uint64) {
 		holder := &v.Holders[index]
 		holder.clearMissing(dead)
 		holder.Unremoved = holder.Unremoved.Union(dead.Subtract(holder.Unreserved))
-		holder.Unreserved = holder.Unreserved.Subtract(dead)
+		holder.Unreserved, holder.Unmarked = holder.Unreserved.Subtract(dead), holder.Unmarked.Subtract(dead)
 	}
 }
 
@@ -196,7 +198,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 		record.Holders[index] = &catalogpb.HolderRecord{
 			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: []byte(holder.Missing), Owed: []byte(holder.Owed),
-			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved), Unreserved: []byte(holder.Unreserved),
+			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved), Unreserved: []byte(holder.Unreserved), Unmarked: []byte(holder.Unmarked),
 		}
 	}
 	return record
@@ -214,6 +216,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: seqset.Set(holder.Missing), Owed: seqset.Set(holder.Owed),
 			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved), Unreserved: seqset.Set(holder.Unreserved),
+			Unmarked: seqset.Set(holder.Unmarked),
 		}
 	}
 	return volume

@@ -154,6 +154,6 @@ func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, r
 		return nil
 	}
 	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: reference}}
-	_, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command})
+	_, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command, IsRepair: true})
 	return err
 }

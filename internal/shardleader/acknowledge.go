@@ -1,8 +1,11 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +14,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/roster"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -22,74 +27,101 @@ const (
 	otherMarkedPeerCount = 4
 	// maxMarkedVolumes bounds the volumes whose marks one command sends at a time.
 	maxMarkedVolumes = 64
-	// Beyond maxBackgroundMarkCommands, a command waits for its marks.
-	maxBackgroundMarkCommands = 1024
+	// markRetryDelay separates the attempts to reach holders, which a new leader may not have observed yet.
+	markRetryDelay = 100 * time.Millisecond
 )
 
-// markingGroup sends a command's marks to the holders, whichever request proposed it.
+// errTooFewMarks means that a command is committed, but must not be acknowledged.
+var errTooFewMarks = errors.New("too few holders of the file are reachable")
+
+// markingGroup sends a command's marks to the holders before it returns the result, whichever request proposed it.
 type markingGroup struct {
 	Group
 	leader *Leader
 	// network is not guarded, because a mark removes nothing.
 	network Network
-	// backgroundCommands has an element for each command whose marks are sent after its result.
-	backgroundCommands chan struct{}
 }
 
-func newMarkingGroup(leader *Leader, network Network) markingGroup {
-	return markingGroup{leader.Group, leader, network, make(chan struct{}, maxBackgroundMarkCommands)}
-}
+// markedPeers has, by volume, the peers that have stored a command's marks.
+type markedPeers map[uint64][]uint64
 
-// Propose implements catalog.Proposer.
+// Propose implements catalog.Proposer. A command whose marks too few holders stored has errTooFewMarks in its result.
 func (g markingGroup) Propose(ctx context.Context, command []byte) (any, error) {
 	outcome, err := g.Group.Propose(ctx, command)
 	result, _ := outcome.(catalog.Result)
-	if len(result.Marks) > 0 && !g.startBackgroundMarks(result.Marks) {
-		g.sendAllMarks(ctx, result.Marks)
+	if err != nil || len(result.Marks) == 0 {
+		return outcome, err
 	}
-	return outcome, err
+	marked, err := g.storeMarks(ctx, result.Marks)
+	if err != nil {
+		return nil, err
+	}
+	if result.Batch == nil {
+		result.Err = cmp.Or(result.Err, g.checkMarks(result.Marks, marked))
+	}
+	for index, inner := range result.Batch {
+		result.Batch[index].Err = cmp.Or(inner.Err, g.checkMarks(inner.Marks, marked))
+	}
+	return result, nil
 }
 
-// startBackgroundMarks spares a request the peers' round trip, unless a rollback is known. It reports whether it did.
-func (g markingGroup) startBackgroundMarks(marks []catalog.PendingMark) bool {
-	if slices.ContainsFunc(marks, func(mark catalog.PendingMark) bool { return mark.IsAwaited }) {
-		return false
-	}
-	select {
-	case g.backgroundCommands <- struct{}{}:
-	default:
-		return false
-	}
-	// Run waits for the units of proposals.
-	if !g.leader.proposals.TryAcquire(1) {
-		<-g.backgroundCommands
-		return false
-	}
-	go func() {
-		defer g.leader.proposals.Release(1)
-		g.sendAllMarks(g.leader.waitForTerm(), marks)
-		<-g.backgroundCommands
-	}()
-	return true
-}
-
-func (g markingGroup) sendAllMarks(ctx context.Context, marks []catalog.PendingMark) {
-	requests := map[uint64]*wire.RemoveRequest{}
+// checkMarks fails unless each mark of a live generation is on its required number of copies.
+func (g markingGroup) checkMarks(marks []catalog.PendingMark, marked markedPeers) error {
 	for _, mark := range marks {
-		if requests[mark.VolumeID] == nil {
-			requests[mark.VolumeID] = &wire.RemoveRequest{VolumeId: mark.VolumeID}
+		volume, count := g.leader.getVolume(mark.VolumeID), 0
+		for _, peerID := range marked[volume.ID] {
+			if holder := volume.FindPeer(peerID); holder != nil && holder.HasFile(mark.Generation) {
+				count++
+			}
 		}
-		requests[mark.VolumeID].Files = append(requests[mark.VolumeID].Files, mark.Encode())
+		if count < mark.RequiredCount && volume.Live.Contains(mark.Generation) {
+			return link.Errorf(link.CodeUnavailable, "%w: %d stored its acknowledgement; expected %d", errTooFewMarks, count, mark.RequiredCount)
+		}
+	}
+	return nil
+}
+
+// storeMarks sends marks to the peers, and commits which holders must still get them.
+func (g markingGroup) storeMarks(ctx context.Context, marks []catalog.PendingMark) (markedPeers, error) {
+	byVolume := map[uint64][]catalog.PendingMark{}
+	for _, mark := range marks {
+		byVolume[mark.VolumeID] = append(byVolume[mark.VolumeID], mark)
 	}
 	var volumes errgroup.Group
 	volumes.SetLimit(maxMarkedVolumes)
-	for _, request := range requests {
+	var mutex sync.Mutex
+	marked, command := markedPeers{}, &catalogpb.UpdateCopies{}
+	for volumeID, marks := range byVolume {
 		volumes.Go(func() error {
-			g.sendMarks(ctx, request)
+			peerIDs := g.sendMarks(ctx, volumeID, marks)
+			mutex.Lock()
+			defer mutex.Unlock()
+			marked[volumeID] = peerIDs
+			command.Updates = append(command.Updates, describeUnmarked(g.leader.getVolume(volumeID), marks, peerIDs)...)
 			return nil
 		})
 	}
 	_ = volumes.Wait() // The tasks return no error.
+	if len(command.Updates) == 0 {
+		return marked, nil
+	}
+	_, err := catalog.Propose(ctx, g.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_UpdateCopies{UpdateCopies: command}})
+	return marked, err
+}
+
+// describeUnmarked returns the updates for the holders that have a slot of a marked file, and are not in markedPeerIDs.
+func describeUnmarked(volume *catalog.Volume, marks []catalog.PendingMark, markedPeerIDs []uint64) (updates []*catalogpb.CopyUpdate) {
+	generations := make([]uint64, len(marks))
+	for index, mark := range marks {
+		generations[index] = mark.Generation
+	}
+	live := seqset.Of(generations...).Intersect(volume.Live)
+	for _, holder := range volume.Holders {
+		if unmarked := live.Subtract(holder.Unreserved).Subtract(holder.Unmarked); !unmarked.IsEmpty() && !slices.Contains(markedPeerIDs, holder.PeerID) {
+			updates = append(updates, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Unmarked: []byte(unmarked)})
+		}
+	}
+	return updates
 }
 
 // selectMarkedPeers returns a volume's online holders, which may have copies or tombstones, and after a rollback
@@ -114,25 +146,41 @@ func (l *Leader) selectMarkedPeers(volume *catalog.Volume) (peerIDs []uint64) {
 	return peerIDs
 }
 
-// sendMarks cannot require any peer, since copying a name needs none. holdfast recover sends the marks again whenever it
-// finds the file's tombstones.
-func (g markingGroup) sendMarks(ctx context.Context, request *wire.RemoveRequest) {
+// sendMarks returns the peers that have stored the marks of one volume. It tries until checkMarks passes, or for markTimeout.
+func (g markingGroup) sendMarks(ctx context.Context, volumeID uint64, marks []catalog.PendingMark) (storedPeerIDs []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	peerIDs := g.leader.selectMarkedPeers(g.leader.getVolume(request.VolumeId))
-	results := make(chan error, len(peerIDs))
-	for _, peerID := range peerIDs {
-		go func() {
-			_, err := wire.Remove.Call(ctx, g.network.Route(peerID), request)
-			results <- err
-		}()
+	request := &wire.RemoveRequest{VolumeId: volumeID}
+	for _, mark := range marks {
+		request.Files = append(request.Files, mark.Encode())
 	}
-	storedCount := 0
-	for range peerIDs {
-		if <-results == nil {
-			if storedCount++; storedCount == wire.AcknowledgementGroups {
-				defer time.AfterFunc(lateMarkTimeout, cancel).Stop()
+	isEnough := func() bool { return g.checkMarks(marks, markedPeers{volumeID: storedPeerIDs}) == nil }
+	for {
+		peerIDs := slices.DeleteFunc(g.leader.selectMarkedPeers(g.leader.getVolume(volumeID)), func(peerID uint64) bool { return slices.Contains(storedPeerIDs, peerID) })
+		// A result is the peer's ID, or zero after a failure.
+		results := make(chan uint64, len(peerIDs))
+		for _, peerID := range peerIDs {
+			go func() {
+				if _, err := wire.Remove.Call(ctx, g.network.Route(peerID), request); err != nil {
+					peerID = 0
+				}
+				results <- peerID
+			}()
+		}
+		var lateTimer *time.Timer
+		for range peerIDs {
+			if peerID := <-results; peerID != 0 {
+				storedPeerIDs = append(storedPeerIDs, peerID)
 			}
+			if lateTimer == nil && len(storedPeerIDs) >= wire.AcknowledgementGroups && isEnough() {
+				lateTimer = time.AfterFunc(lateMarkTimeout, cancel)
+			}
+		}
+		if lateTimer != nil {
+			lateTimer.Stop()
+		}
+		if isEnough() || !syncutil.Sleep(ctx, markRetryDelay) {
+			return storedPeerIDs
 		}
 	}
 }
@@ -148,11 +196,16 @@ func (l *Leader) AcknowledgeFile(ctx context.Context, request *wire.GenerationRe
 	if err != nil {
 		return nil, err
 	}
-	// A generation of this term has no lost history. Without a known rollback, one command in each term is enough.
-	meta, isLive := l.Shard.GetMeta(), file.State == catalogpb.FileRecord_STATE_COMMITTED
-	isMarked := file.Acknowledgement == meta.GenerationBase && !l.getVolume(file.VolumeId).Inherited.Contains(file.Generation)
-	if isLive && file.VolumeId == request.VolumeId && file.Generation == request.Generation && (isMarked || !catalog.NeedsAcknowledgement(meta, file)) {
+	meta := l.Shard.GetMeta()
+	switch {
+	case file.State != catalogpb.FileRecord_STATE_COMMITTED, file.VolumeId != request.VolumeId, file.Generation != request.Generation:
+	case !catalog.NeedsAcknowledgement(meta, file):
 		return &wire.Empty{}, l.Group.ConfirmLeadership(ctx)
+	case file.Acknowledgement == meta.GenerationBase:
+		// The number is on record, but the request that committed it may have failed to store the marks.
+		marks := []catalog.PendingMark{catalog.MakePendingMark(file, wire.AcknowledgementGroups)}
+		marked, err := l.marks.storeMarks(ctx, marks)
+		return &wire.Empty{}, cmp.Or(err, l.marks.checkMarks(marks, marked), l.Group.ConfirmLeadership(ctx))
 	}
 	_, err = catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AcknowledgeFile{AcknowledgeFile: request}})
 	return &wire.Empty{}, err

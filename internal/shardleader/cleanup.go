@@ -70,7 +70,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			}
 		case holder.Dropping:
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
-		case !holder.Unremoved.IsEmpty():
+		case !holder.Unremoved.IsEmpty(), !holder.Unmarked.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
 		}
 		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring {
@@ -210,11 +210,13 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
 }
 
-// removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
+// removeFiles orders a holder to remove its evicted copies and its dead generations, and to store the marks that it lacks.
+// No order waits for another's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
+	markErr := l.deliverMarks(ctx, volume, holder)
 	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
-	return errors.Join(deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
+	return errors.Join(markErr, deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 
 // removeEvictedCopies sends the order for those of the evicted files that pass the guard. The others keep their slots,
@@ -224,6 +226,9 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 		return nil
 	}
 	key := makeHolderKey(volume, holder)
+	if err := l.adoptPeerMarks(ctx, key, evicted); err != nil {
+		return err
+	}
 	verdict, err := l.guardRemoval(ctx, key, evicted)
 	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
 		err = l.sendRemoval(ctx, volume, holder, permitted, &verdict)

@@ -82,6 +82,7 @@ type Leader struct {
 	growSemaphore chan struct{}
 	maintenance   *maintenance
 	history       *historyMonitor
+	marks         markingGroup
 	witnesses     *witnessTable
 	status        atomic.Pointer[wire.ShardStatus]
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
@@ -115,7 +116,8 @@ func New(config Config) *Leader {
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
-	l.Group = newMarkingGroup(l, config.Network)
+	l.marks = markingGroup{l.Group, l, config.Network}
+	l.Group = l.marks
 	l.maintenance = newMaintenance(l)
 	l.history = newHistoryMonitor(l)
 	return l

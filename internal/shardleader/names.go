@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,7 +29,11 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if err := l.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline())); err != nil {
 		return nil, err
 	}
-	return l.proposeName(ctx, request.Command)
+	result, err := l.proposeName(ctx, request.Command)
+	if request.IsRepair && errors.Is(err, errTooFewMarks) {
+		return result, nil
+	}
+	return result, err
 }
 
 func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {

@@ -99,6 +99,7 @@ func (l *Leader) reserveVolume(table *roster.Table, request *wire.BeginUploadReq
 
 func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
 	meta := l.Shard.GetMeta()
+	l.nextVolumeCounter = max(l.nextVolumeCounter, meta.NextVolumeCounter)
 	if l.nextVolumeCounter > wire.MaxVolumeCounter {
 		return nil, link.Errorf(link.CodeUnavailable, "shard %d has used all of its %d volume IDs", meta.Shard, wire.MaxVolumeCounter)
 	}

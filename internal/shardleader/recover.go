@@ -89,6 +89,9 @@ func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volum
 	if holder == nil {
 		return nil
 	}
+	if err := l.adoptPeerMarks(ctx, holderKey{volume.ID, holder.PeerID}, volume.ListCopies(holder)); err != nil {
+		return err
+	}
 	if dead := volume.ListDead(); !dead.IsEmpty() && catalog.MayPrecedeLostAcknowledgement(l.Shard.GetMeta(), volume.ID, &wire.FileEntry{}) {
 		isDead := func(entry *wire.FileEntry) bool { return dead.Contains(entry.Generation) }
 		if _, err := l.protectMarkedCopies(ctx, holderKey{volume.ID, holder.PeerID}, isDead); err != nil {

@@ -14,8 +14,8 @@ var AcknowledgeFile = link.Method[GenerationRequest, Empty]{ID: 170, Name: "Ackn
 const (
 	// markPrefix and a generation are the file ID of a mark.
 	markPrefix = "holdfast acknowledgement"
-	// minMarkGeneration exceeds every generation of a file, so earlier releases of holdfast recover ignore marks.
-	minMarkGeneration = 1 << 62
+	// MinMarkGeneration exceeds every generation of a file, so earlier releases of holdfast recover ignore marks.
+	MinMarkGeneration = 1 << 62
 )
 
 // Mark orders the acknowledgements and deletes of one generation across rollbacks, which can undo a delete and so let
@@ -38,16 +38,16 @@ func (m Mark) Encode() *FileEntry {
 	if m.IsDeleted {
 		value++
 	}
-	return &FileEntry{FileId: binary.BigEndian.AppendUint64([]byte(markPrefix), m.Generation), Generation: minMarkGeneration + value}
+	return &FileEntry{FileId: binary.BigEndian.AppendUint64([]byte(markPrefix), m.Generation), Generation: MinMarkGeneration + value}
 }
 
 // DecodeMark returns false unless a listed tombstone is a mark.
 func DecodeMark(fileID []byte, generation uint64) (Mark, bool) {
 	suffix, hasPrefix := bytes.CutPrefix(fileID, []byte(markPrefix))
-	if !hasPrefix || len(suffix) != 8 || generation < minMarkGeneration {
+	if !hasPrefix || len(suffix) != 8 || generation < MinMarkGeneration {
 		return Mark{}, false
 	}
-	value := generation - minMarkGeneration
+	value := generation - MinMarkGeneration
 	mark := Mark{Generation: binary.BigEndian.Uint64(suffix), IsDeleted: value%2 == 1}
 	if mark.Generation >= value/2 {
 		return Mark{}, false

@@ -53,16 +53,21 @@ func TestMovedCopyOutlastsSecondRestore(t *testing.T) {
 		destination = copies[index]
 		return nil
 	})
+	c.WaitUntil(func() error { return c.checkMarks(destination) })
 	c.ApplyToNodes(c.KillNode, c.listOtherPeers(withTombstones)...)
 	c.restoreBackup(backupPath, withTombstones...)
 	c.runRecoverWithAnyExitCode()
 	c.ApplyToNodes(c.StartNode, destination)
-	testutil.ExpectIntermittentFailure(t, "a moved copy has no mark, and is removed after a second restore", waitForSymptom(func() error {
-		if slices.Contains(c.ListDiskCopies(file), destination) {
-			return nil
+	c.WaitUntil(func() error {
+		report := c.runRecoverWithAnyExitCode("--min-copies", "1")
+		if !slices.Contains(c.ListDiskCopies(file), destination) {
+			t.Fatalf("%s removed its copy of an acknowledged file", destination)
 		}
-		return fmt.Errorf("%s removed its copy of an acknowledged file", destination)
-	}))
+		if err := c.CheckRead(file); err != nil {
+			return fmt.Errorf("recover reported %+v: %w", report, err)
+		}
+		return nil
+	})
 }
 
 func TestCopyLimitOutlastsSecondRestore(t *testing.T) {
