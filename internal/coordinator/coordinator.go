@@ -63,7 +63,7 @@ type coordinator struct {
 	exportBarriers exportBarrierTable
 	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
 	fillSemaphore *semaphore.Weighted
-	// confirmedReplicas maps a group's ID to its *consensus.Group, once this process has had a confirmed history of it.
+	// confirmedReplicas maps a group's ID to a confirmedReplica, once this process has had a confirmed history of it.
 	confirmedReplicas sync.Map
 
 	mutex sync.RWMutex

@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
@@ -68,16 +68,23 @@ func (c *coordinator) exchangePositions(handler link.Caller) link.CallerFunc {
 		}
 		response, err := handler.Call(ctx, request)
 		if err == nil {
-			report := &wire.WitnessReport{IsConfirmed: leader.IsHistoryConfirmed(), Position: leader.GetPosition()}
+			report := &wire.WitnessReport{IsConfirmed: leader.GetRetention() == 0, Position: leader.GetPosition()}
 			response.Header, err = wire.AppendWitnessReport(response.Header, report)
 		}
 		return response, err
 	}
 }
 
+// confirmedReplica is a value of confirmedReplicas.
+type confirmedReplica struct {
+	group *consensus.Group
+	// retentionDeadline carries a leader's retention over to its successors.
+	retentionDeadline time.Time
+}
+
 // confirmNewReplica follows init and restore, whose replicas come from no disk.
 func (c *coordinator) confirmNewReplica(groupID uint32) {
-	c.confirmedReplicas.Store(groupID, c.host.GetGroup(groupID))
+	c.confirmedReplicas.Store(groupID, confirmedReplica{group: c.host.GetGroup(groupID)})
 }
 
 // shareConfirmation reports whether this process has had the replica in a confirmed state. A running replica loses no
@@ -89,10 +96,13 @@ func (c *coordinator) shareConfirmation(_ context.Context, request *wire.ShareCo
 	}
 	termID := group.StateMachine().(*catalog.Shard).GetMeta().GetHistory().GetTermId()
 	if termID != 0 && termID == request.ConfirmedTermId && group.IsConfirmed() {
-		c.confirmedReplicas.Store(group.ID(), group)
+		c.confirmedReplicas.Store(group.ID(), confirmedReplica{group, time.Now().Add(time.Duration(request.RetentionMs) * time.Millisecond)})
 	}
-	confirmed, _ := c.confirmedReplicas.Load(group.ID())
-	return &wire.ShareConfirmationResponse{HasConfirmedHistory: confirmed == group}, nil
+	value, _ := c.confirmedReplicas.Load(group.ID())
+	confirmed, _ := value.(confirmedReplica)
+	return &wire.ShareConfirmationResponse{
+		HasConfirmedHistory: confirmed.group == group, RetentionMs: max(time.Until(confirmed.retentionDeadline), 0).Milliseconds(),
+	}, nil
 }
 
 // exchangeConfirmations confirms the leader's history if a majority of the voters kept running since they had a confirmed
@@ -103,9 +113,10 @@ func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensu
 	for ctx.Err() == nil {
 		request := &wire.ShareConfirmationRequest{Shard: wire.GetGroupShard(group.ID())}
 		if leader.IsHistoryConfirmed() {
-			request.ConfirmedTermId = leader.GetPosition().GetTermId()
+			request.ConfirmedTermId, request.RetentionMs = leader.GetPosition().GetTermId(), leader.GetRetention().Milliseconds()
 		}
-		var confirmedCount atomic.Int64
+		var mutex sync.Mutex
+		var retentions []time.Duration
 		voters, refusals := group.GetStatus().Voters, make(chan struct{}, 1)
 		for _, address := range voters {
 			calls.Go(func() {
@@ -113,8 +124,13 @@ func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensu
 				case err != nil:
 				case !response.HasConfirmedHistory:
 					syncutil.Notify(refusals)
-				case int(confirmedCount.Add(1)) > len(voters)/2:
-					leader.ConfirmHistory()
+				default:
+					mutex.Lock()
+					defer mutex.Unlock()
+					retentions = append(retentions, time.Duration(response.RetentionMs)*time.Millisecond)
+					if slices.Sort(retentions); len(retentions) > len(voters)/2 {
+						leader.ConfirmHistory(retentions[len(voters)/2])
+					}
 				}
 			})
 		}

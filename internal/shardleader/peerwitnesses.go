@@ -142,7 +142,9 @@ func (w *peerWitnesses) runRound(ctx context.Context, calls *sync.WaitGroup) {
 	hasTimedOut := !w.firstAnswerTime.IsZero() && time.Since(w.firstAnswerTime) >= absentWitnessTimeout
 	// An old roster may lack every peer, so an empty one suffices only for a shard that has never had a volume.
 	hasEnoughAnswers := 2*checkedWitnessCount >= min(len(candidates), witnessPeerCount) && (len(candidates) > 0 || w.Shard.GetMeta().NextVolumeCounter == 1)
-	if hasEnoughAnswers || hasTimedOut {
+	if hasEnoughAnswers {
+		w.witnesses.countPeerQuorum()
+	} else if hasTimedOut {
 		w.witnesses.countPeerReports()
 	}
 }

@@ -24,14 +24,18 @@ type guardedGroup struct {
 // Propose implements catalog.Proposer.
 func (g guardedGroup) Propose(ctx context.Context, data []byte) (any, error) {
 	l := g.leader
-	if l.witnesses.isConfirmed() {
+	if l.witnesses.getRetention() == 0 {
 		return g.Group.Propose(ctx, data)
 	}
 	command := &catalogpb.ShardCommand{}
 	if err := proto.Unmarshal(data, command); err != nil {
 		return nil, err
 	}
-	if l.needsConfirmation(command) {
+	if l.mayEndAcknowledgedFile(command) {
+		if err := l.witnesses.requireNoRetention(); err != nil {
+			return nil, err
+		}
+	} else if l.needsConfirmation(command) {
 		if err := l.witnesses.requireConfirmation(); err != nil {
 			return nil, err
 		}
@@ -43,11 +47,28 @@ func (g guardedGroup) Propose(ctx context.Context, data []byte) (any, error) {
 	return outcome, err
 }
 
-// needsConfirmation reports whether command removes something, or establishes that a name is absent.
-func (l *Leader) needsConfirmation(command *catalogpb.ShardCommand) bool {
+// mayEndAcknowledgedFile reports whether command concludes from the catalog alone that a file is not needed. The other
+// removals are a client's delete by hash, or leave a verified copy.
+func (l *Leader) mayEndAcknowledgedFile(command *catalogpb.ShardCommand) bool {
 	switch command := command.Command.(type) {
 	case *catalogpb.ShardCommand_AbortUpload:
 		return l.mayHaveLostHistory(command.AbortUpload.VolumeId)
+	case *catalogpb.ShardCommand_RemoveReference:
+		return len(command.RemoveReference.Reference) > 0 && l.mayHaveLostReferences(command.RemoveReference.FileId)
+	case *catalogpb.ShardCommand_Name:
+		return len(command.Name.GetAbortReferences().GetReferences()) > 0 ||
+			slices.ContainsFunc(command.Name.GetSettleReferences().GetRemoved(), func(entry *wire.FileReference) bool {
+				return l.mayHaveLostReferences(entry.FileId)
+			})
+	case *catalogpb.ShardCommand_Batch:
+		return slices.ContainsFunc(command.Batch.Commands, l.mayEndAcknowledgedFile)
+	}
+	return false
+}
+
+// needsConfirmation reports whether command is one of those other removals, or establishes that a name is absent.
+func (l *Leader) needsConfirmation(command *catalogpb.ShardCommand) bool {
+	switch command := command.Command.(type) {
 	case *catalogpb.ShardCommand_RemoveReference:
 		return l.mayHaveLostReferences(command.RemoveReference.FileId)
 	case *catalogpb.ShardCommand_ChangeHolder:
@@ -59,11 +80,7 @@ func (l *Leader) needsConfirmation(command *catalogpb.ShardCommand) bool {
 	case *catalogpb.ShardCommand_RecoverVolume:
 		return true
 	case *catalogpb.ShardCommand_Name:
-		return command.Name.GetChangeName().GetKind() == wire.ChangeName_KIND_ABORT_UPLOAD ||
-			len(command.Name.GetAbortReferences().GetReferences()) > 0 ||
-			slices.ContainsFunc(command.Name.GetSettleReferences().GetRemoved(), func(entry *wire.FileReference) bool {
-				return l.mayHaveLostReferences(entry.FileId)
-			})
+		return command.Name.GetChangeName().GetKind() == wire.ChangeName_KIND_ABORT_UPLOAD
 	case *catalogpb.ShardCommand_Batch:
 		return slices.ContainsFunc(command.Batch.Commands, l.needsConfirmation)
 	}

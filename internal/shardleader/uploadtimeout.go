@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -104,12 +105,12 @@ func (l *Leader) abortStaleUploads(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	// An upload of an earlier term may have to wait for a witness, and must not delay the others.
+	var failure error
 	for _, key := range stale {
-		if err := l.abortUpload(ctx, key); err != nil {
-			return err
-		}
+		failure = cmp.Or(failure, l.abortUpload(ctx, key))
 	}
-	return nil
+	return failure
 }
 
 // abortUpload has no effect unless the generation is pending.

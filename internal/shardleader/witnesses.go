@@ -17,15 +17,17 @@ const (
 	// absentWitnessTimeout is how long the other gateways are awaited once half have reported, and the other
 	// peers once one has answered.
 	absentWitnessTimeout = 30 * time.Second
+	// absentWitnessRetention is how long a history that was confirmed without some witnesses keeps the files that they may save.
+	absentWitnessRetention = 24 * time.Hour
 )
 
 // witnessTable decides when a term's history is confirmed: it has lost nothing, or the rollback is on record. Until
-// then, a majority of the replicas may have started from old disks.
+// then, a majority of the replicas may have started from old disks. A confirmation that lacks a witness permits answers,
+// but is followed by a retention, in which no file ends unless a client deletes it by hash.
 type witnessTable struct {
 	listGateways   func() []string
 	reportDeadline time.Time
 	confirmed      chan struct{}
-	confirm        func()
 
 	mutex sync.Mutex
 	// hasPosition has the addresses of the gateways that reported, and whether each knew a position of the shard.
@@ -39,18 +41,51 @@ type witnessTable struct {
 	hasRunningGateway bool
 	// awaitsPeers is true until enough peers' positions are checked.
 	awaitsPeers bool
+	// hasAllGateways, hasAllPositions and lacksPeerQuorum are the evidence without any timeout.
+	hasAllGateways, hasAllPositions, lacksPeerQuorum bool
+	// retentionDeadline is set before confirmed is closed.
+	retentionDeadline time.Time
 }
 
 func newWitnessTable(listGateways func() []string, hasPeerWitnesses bool) *witnessTable {
 	t := &witnessTable{
 		listGateways: listGateways, reportDeadline: time.Now().Add(witnessReportTimeout), confirmed: make(chan struct{}),
-		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{}, awaitsPeers: hasPeerWitnesses,
+		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{}, awaitsPeers: hasPeerWitnesses, lacksPeerQuorum: hasPeerWitnesses,
 	}
-	t.confirm = sync.OnceFunc(func() { close(t.confirmed) })
 	if listGateways == nil {
-		t.confirm()
+		t.confirm(0)
 	}
 	return t
+}
+
+// confirm requires mutex. Each confirmation suffices by itself, so the shortest retention holds.
+func (t *witnessTable) confirm(retention time.Duration) {
+	deadline := time.Now().Add(retention)
+	if !t.isConfirmed() {
+		t.retentionDeadline = deadline
+		close(t.confirmed)
+	} else if deadline.Before(t.retentionDeadline) {
+		t.retentionDeadline = deadline
+	}
+}
+
+// confirmByReports requires mutex.
+func (t *witnessTable) confirmByReports() {
+	if t.hasAllGateways && (!t.lacksPeerQuorum || t.hasRunningGateway && t.hasAllPositions) {
+		t.confirm(0)
+	} else {
+		t.confirm(absentWitnessRetention)
+	}
+}
+
+// getRetention returns zero once the history is confirmed and awaits no witness.
+func (t *witnessTable) getRetention() time.Duration {
+	if !t.isConfirmed() {
+		return absentWitnessRetention
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return max(time.Until(t.retentionDeadline), 0)
 }
 
 func (t *witnessTable) isConfirmed() bool {
@@ -65,7 +100,7 @@ func (t *witnessTable) isConfirmed() bool {
 // countReport follows the check of a gateway's position. report is nil for a gateway that only has gatewayID.
 // Every gateway repeats its report each second, so the timeout needs no timer.
 func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64) {
-	if t.isConfirmed() {
+	if t.getRetention() == 0 {
 		return
 	}
 	addresses := t.listGateways()
@@ -92,8 +127,9 @@ func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64)
 	t.hasEnoughGateways = reportCount >= len(addresses) || !t.quorumTime.IsZero() && time.Since(t.quorumTime) >= absentWitnessTimeout
 	// The peers substitute for the gateways that are absent or, after an upgrade or on an empty disk, have no position.
 	hasEnoughPositions := reportCount >= len(addresses) || 2*positionCount >= len(addresses)
+	t.hasAllGateways, t.hasAllPositions = reportCount >= len(addresses), positionCount >= len(addresses)
 	if t.hasEnoughGateways && (!t.awaitsPeers || t.hasRunningGateway && hasEnoughPositions) {
-		t.confirm()
+		t.confirmByReports()
 	}
 }
 
@@ -102,8 +138,28 @@ func (t *witnessTable) countPeerReports() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.awaitsPeers = false; t.hasEnoughGateways {
-		t.confirm()
+		t.confirmByReports()
 	}
+}
+
+// countPeerQuorum is countPeerReports for half of the peers that keep the position.
+func (t *witnessTable) countPeerQuorum() {
+	t.mutex.Lock()
+	t.lacksPeerQuorum = false
+	t.mutex.Unlock()
+	t.countPeerReports()
+}
+
+// requireNoRetention is requireConfirmation that also fails while a witness may still return and save a file.
+func (t *witnessTable) requireNoRetention() error {
+	if err := t.requireConfirmation(); err != nil || !t.isConfirmed() {
+		return err
+	}
+	if retention := t.getRetention(); retention > 0 {
+		return link.Errorf(link.CodeUnavailable, "the coordinators restarted, and keep files for another %v unless every gateway and enough peers "+
+			"confirm that the catalog lost nothing; start the gateways, or remove them with holdfast gateways remove", retention.Round(time.Second))
+	}
+	return nil
 }
 
 // requireConfirmation fails with CodeUnavailable unless the history is confirmed within a short wait.
@@ -144,8 +200,16 @@ func (l *Leader) CheckWitness(ctx context.Context, report *wire.WitnessReport) (
 	return context.WithValue(ctx, witnessKey{}, true), err
 }
 
-// ConfirmHistory states that a majority of the voters kept running since their history was confirmed.
-func (l *Leader) ConfirmHistory() { l.witnesses.confirm() }
+// ConfirmHistory states that a majority of the voters kept running since their history was confirmed. retention is the
+// longest that remains on one of them.
+func (l *Leader) ConfirmHistory(retention time.Duration) {
+	l.witnesses.mutex.Lock()
+	defer l.witnesses.mutex.Unlock()
+	l.witnesses.confirm(retention)
+}
+
+// GetRetention returns how much longer files are kept for a witness that has not reported.
+func (l *Leader) GetRetention() time.Duration { return l.witnesses.getRetention() }
 
 // IsHistoryConfirmed reports whether the term's history is confirmed.
 func (l *Leader) IsHistoryConfirmed() bool { return l.witnesses.isConfirmed() }

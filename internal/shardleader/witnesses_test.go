@@ -123,16 +123,93 @@ func TestOrdersOnRecordWaitForConfirmation(t *testing.T) {
 	})
 }
 
-// One dead gateway must not block removals for good, so the leader cannot wait for a witness without a limit.
+// confirmWithoutWitness restarts the coordinators, and lets the wait for the gateway "witness" time out.
+func (s *simulation) confirmWithoutWitness() *wire.HistoryPosition {
+	position := s.restartUnconfirmed("absent in the lost history", "witness")
+	for range 2 {
+		s.reportPosition("absent in the lost history", position)
+		time.Sleep(absentWitnessTimeout)
+	}
+	s.require(s.leader.Load().ConfirmFileAbsence(make([]byte, 32)))
+	return position
+}
+
 func TestWitnessThatReturnsAfterTimeoutSavesFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostChangeCount   uint64
+		expectedCopyCount int
+	}{"current disks": {0, 0}, "old disks": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+				file, entry := s.uploadReferencedFile()
+				pending, err := s.storeFile(nil, volumeFileSize, 3)
+				s.require(err)
+				position := s.confirmWithoutWitness()
+				abandoned, err := s.storeFile(nil, volumeFileSize, 3)
+				s.require(err)
+				requireCopies := func(expected int, files ...*simulatedFile) {
+					s.t.Helper()
+					for index, file := range files {
+						if copies := s.listDiskCopies(file); len(copies) != expected {
+							s.t.Errorf("file %d is on the peers %v; expected %d copies", index, copies, expected)
+						}
+					}
+				}
+				if err := s.deleteReference(entry); link.GetCode(err) != link.CodeUnavailable {
+					s.require(err)
+				}
+				time.Sleep(4 * uploadTimeout)
+				requireCopies(3, file, pending)
+				requireCopies(0, abandoned)
+
+				position.ChangeCount += test.lostChangeCount // The file got a second name, and the upload was acknowledged.
+				s.reportPosition("witness", position)
+				s.require(s.deleteReference(entry))
+				time.Sleep(4 * uploadTimeout)
+				requireCopies(test.expectedCopyCount, file, pending)
+			})
+		})
+	}
+}
+
+func TestRetentionEnds(t *testing.T) {
+	t.Parallel()
+	delegateSimulation(t)
+	synctest.Test(t, func(t *testing.T) {
+		for name, endRetention := range map[string]func(table *witnessTable, gateways *[]string){
+			"timeout": func(*witnessTable, *[]string) { time.Sleep(absentWitnessRetention) },
+			"removed gateway": func(table *witnessTable, gateways *[]string) {
+				*gateways = []string{"a"}
+				table.countPeerQuorum()
+			},
+		} {
+			gateways := []string{"a", "dead"}
+			table := newWitnessTable(func() []string { return gateways }, true)
+			table.countPeerReports()
+			for range 2 {
+				table.countReport(&wire.WitnessReport{GatewayAddress: "a", Position: &wire.HistoryPosition{}}, 0)
+				time.Sleep(absentWitnessTimeout)
+			}
+			if table.requireConfirmation() != nil || table.requireNoRetention() == nil {
+				t.Errorf("%s: the retention is %v; expected a confirmation with a retention", name, table.getRetention())
+			}
+			endRetention(table, &gateways)
+			table.countReport(&wire.WitnessReport{GatewayAddress: "a", Position: &wire.HistoryPosition{}}, 0)
+			if err := table.requireNoRetention(); err != nil {
+				t.Errorf("%s: %v; expected no retention", name, err)
+			}
+		}
+	})
+}
+
+// One dead gateway must not keep deleted files for good, so the retention has a limit.
+func TestWitnessThatReturnsAfterRetentionSavesFile(t *testing.T) {
 	var symptom error
 	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		file, entry := s.uploadReferencedFile()
-		position := s.restartUnconfirmed("absent in the lost history", "witness")
-		for range 2 {
-			s.reportPosition("absent in the lost history", position)
-			time.Sleep(absentWitnessTimeout)
-		}
+		position := s.confirmWithoutWitness()
+		s.leader.Load().ConfirmHistory(time.Second) // The voters report the retention's last second.
+		time.Sleep(time.Minute)
 		if err := s.deleteReference(entry); link.GetCode(err) != link.CodeUnavailable {
 			s.require(err)
 		}
@@ -143,7 +220,7 @@ func TestWitnessThatReturnsAfterTimeoutSavesFile(t *testing.T) {
 			symptom = errors.New("the file was deleted with its first name, although the lost history gave it another")
 		}
 	})
-	testutil.ExpectFailure(t, "A rollback that no reachable witness knows of", symptom)
+	testutil.ExpectFailure(t, "A rollback that no witness reports within a day", symptom)
 }
 
 func TestSufficientWitnesses(t *testing.T) {
