@@ -34,6 +34,7 @@ const (
 
 var (
 	countKey = []byte{firstStatePrefix}
+	epochKey = []byte{0xfe}
 	seedKey  = []byte{0xff, 0xff}
 )
 
@@ -42,6 +43,7 @@ type testMachine struct {
 	appliedCount   uint64
 	publishedCount atomic.Uint64
 	loadCount      atomic.Int32
+	epoch          atomic.Uint32
 }
 
 func makeRecordKey(command []byte) []byte {
@@ -53,7 +55,11 @@ func (m *testMachine) Load(reader pebble.Reader) error {
 	m.appliedCount, _ = binary.Uvarint(value)
 	m.loadCount.Add(1)
 	m.Publish()
-	return err
+	epoch, epochErr := readValue(reader, epochKey[0])
+	if m.epoch.Store(0); len(epoch) > 0 {
+		m.epoch.Store(uint32(epoch[0]))
+	}
+	return errors.Join(err, epochErr)
 }
 
 func (m *testMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
@@ -92,6 +98,8 @@ type testNode struct {
 	pool *link.Pool
 	// isIsolated drops the Raft messages and snapshots to and from the node. isPaused blocks calls to it.
 	isIsolated, isPaused atomic.Bool
+	// dropsSurveyAnswers loses the node's answers, after the surveys have taken effect.
+	dropsSurveyAnswers atomic.Bool
 	// snapshotGate is held to block snapshot chunks after the first.
 	snapshotGate  sync.RWMutex
 	snapshotCount atomic.Int32
@@ -181,7 +189,11 @@ func (n *testNode) Call(ctx context.Context, request link.Request) (link.Respons
 	if mux == nil || isSenderIsolated || sender != "" && n.isIsolated.Load() {
 		return link.Response{}, link.Errorf(link.CodeUnavailable, "node %s is stopped or isolated", n.address)
 	}
-	return mux.Call(ctx, request)
+	response, err := mux.Call(ctx, request)
+	if request.Method == surveyMethod.ID && n.dropsSurveyAnswers.Load() {
+		return link.Response{}, link.Errorf(link.CodeUnavailable, "the answer of node %s is lost", n.address)
+	}
+	return response, err
 }
 
 func (n *testNode) openHost() error {
@@ -194,6 +206,7 @@ func (n *testNode) openHost() error {
 	host, err := Open(Config{
 		Directory: n.directory, Address: n.address, Pool: pool, Logger: logger, TrustDisk: n.trustDisk, Lead: c.lead,
 		NewStateMachine: func(uint32) StateMachine { return &testMachine{} },
+		GetEpoch:        func(group *Group) uint32 { return group.StateMachine().(*testMachine).epoch.Load() },
 		filesystem:      n.filesystem, retention: c.retention,
 	}, mux)
 	if err != nil {

@@ -33,8 +33,14 @@ type issuedHandover struct {
 
 func (r *replica) canHandOver() bool {
 	membership := r.log.membership
-	return r.host.isClosing.Load() && (r.recovery.isComplete || r.recovery.isDiskCurrent) && r.tombstone == nil && !r.hasStorageFault() &&
+	return r.host.isClosing.Load() && (r.recovery.isComplete || r.recovery.isDiskCurrent || r.hasUnconfirmedHandover()) && r.tombstone == nil && !r.hasStorageFault() &&
 		len(membership.GetVoters()) == handoverVoterCount && isVoter(membership, r.address) && len(r.log.pendingMemberships) == 0
+}
+
+// hasUnconfirmedHandover reports whether the disk is as at the last stop, and no confirmation of its token has arrived.
+// The issuer may have sent one, and would then confirm the token to no later start.
+func (r *replica) hasUnconfirmedHandover() bool {
+	return r.handoverToken != 0 && !r.recovery.isSurveyed
 }
 
 // storeHandover stores the token of the first voter that issues one. The replica has stopped, with no write unfinished.
@@ -56,6 +62,9 @@ func (r *replica) requestHandoverToken() (token uint64) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), handoverTimeout)
 	defer cancel()
 	request := &consensuspb.HandoverRequest{GroupId: r.id, Sender: r.address, Incarnation: r.incarnation}
+	if r.hasUnconfirmedHandover() {
+		request.UnconfirmedToken = r.handoverToken
+	}
 	var calls sync.WaitGroup
 	var first sync.Once
 	for _, address := range r.log.membership.Voters {
@@ -88,10 +97,17 @@ func (h *Host) handleHandover(ctx context.Context, request *consensuspb.Handover
 	}
 	// The issuer selects the token, so a request that arrives late yields one that is on no disk.
 	issued := &issuedHandover{address: request.Sender, token: rand.Uint64() | 1, stoppedIncarnation: request.Incarnation}
+	var isIssued bool
 	err := group.callInLoop(ctx, func(r *replica) error {
-		r.issuedHandover = issued
+		previous := &consensuspb.SurveyRequest{Asker: request.Sender, Incarnation: request.Incarnation, HandoverToken: request.UnconfirmedToken}
+		if isIssued = request.UnconfirmedToken == 0 || r.confirmHandover(previous); isIssued {
+			r.issuedHandover = issued
+		}
 		return nil
 	})
+	if err == nil && !isIssued {
+		err = link.Errorf(link.CodeConflict, "%s cannot confirm the last handover of %s in group %d", h.config.Address, request.Sender, request.GroupId)
+	}
 	return &consensuspb.Handover{Token: issued.token}, err
 }
 

@@ -16,6 +16,8 @@ func TestHandover(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"RestartsWithOneVoterDown":  testRestartsWithOneVoterDown,
 		"RestartBeforeCatchUp":      testRestartBeforeCatchUp,
+		"StopBeforeConfirmation":    testStopBeforeConfirmation,
+		"StopCannotRenewUsedToken":  testStopCannotRenewUsedToken,
 		"CrashWithOneVoterDown":     testCrashWithOneVoterDown,
 		"DiskFromBeforeTheStop":     testDiskFromBeforeTheStop,
 		"TokenIsConfirmedOnce":      testTokenIsConfirmedOnce,
@@ -79,6 +81,40 @@ func testRestartBeforeCatchUp(t *testing.T) {
 	c.commitCommands(3)
 	startNodes(c.nodes[2])
 	c.verifyReplicas(c.nodes...)
+}
+
+// testStopBeforeConfirmation stops a node whose survey the issuer has answered, but which has not received the answer.
+func testStopBeforeConfirmation(t *testing.T) {
+	c, issuer, node := startWithOneVoterDown(t)
+	stopNodes(node)
+	issuer.dropsSurveyAnswers.Store(true)
+	startNodes(node)
+	testutil.WaitUntil(t, "the issuer has confirmed the token", func() (isConfirmed bool) {
+		_ = issuer.getGroup().callInLoop(t.Context(), func(r *replica) error { isConfirmed = r.issuedHandover.startedIncarnation != 0; return nil })
+		return isConfirmed
+	})
+	stopNodes(node)
+	issuer.dropsSurveyAnswers.Store(false)
+	startNodes(node)
+	c.commitCommands(3)
+	startNodes(c.nodes[2])
+	c.verifyReplicas(c.nodes...)
+}
+
+func testStopCannotRenewUsedToken(t *testing.T) {
+	c, issuer, node := startWithOneVoterDown(t)
+	stopNodes(node)
+	disk := node.copyDisk()
+	startNodes(node)
+	c.commitCommands(3)
+	cutPower(node)
+	node.filesystem = disk
+	issuer.dropsSurveyAnswers.Store(true)
+	startNodes(node)
+	stopNodes(node)
+	issuer.dropsSurveyAnswers.Store(false)
+	startNodes(node)
+	c.requireRecovering(node)
 }
 
 // testCrashWithOneVoterDown has a current disk, which nothing that runs can tell from that of testDiskFromBeforeTheStop.

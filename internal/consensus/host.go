@@ -57,6 +57,8 @@ type Config struct {
 	TrustDisk bool
 	// NewStateMachine is called each time that a replica is opened or created.
 	NewStateMachine func(groupID uint32) StateMachine
+	// GetEpoch, if set, returns the epoch of a replica's published state, or zero. Each Restore must seed another.
+	GetEpoch func(group *Group) uint32
 	// Lead, if set, runs in its own goroutine while the replica leads and has applied an entry of its term.
 	// Its ctx ends with the leadership. Two calls for one group never overlap.
 	Lead func(ctx context.Context, group *Group)

@@ -14,6 +14,10 @@ import (
 // addressFileName is the file in the host's directory that has the address of the member whose replicas are there.
 const addressFileName = "address"
 
+// inferredAddressSuffix follows an address that is only known to be a member's, so another member's may correct it.
+// To the group, another member's disk is an old one.
+const inferredAddressSuffix = " inferred"
+
 // claimDirectory returns CodeConflict if databases, which all have state, belong to another address. A replica that
 // started under it would find itself in no membership, and delete its database. Otherwise it records the host's address.
 func (h *Host) claimDirectory(databases map[uint32]*database) error {
@@ -22,15 +26,14 @@ func (h *Host) claimDirectory(databases map[uint32]*database) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	owner := strings.TrimSpace(string(content))
+	owner, isInferred := strings.CutSuffix(strings.TrimSpace(string(content)), inferredAddressSuffix)
 	if owner == h.config.Address {
 		return nil
 	}
 	const advice = "advertise the former address, or start on an empty data directory and run holdfast coordinators replace"
-	if owner != "" && len(databases) > 0 {
-		return link.Errorf(link.CodeConflict, "the replicas in %s belong to %s, but the advertised address is %s; %s. "+
-			"Only if the former address was a mistake at the first start after an upgrade, remove %s",
-			h.config.Directory, owner, h.config.Address, advice, path)
+	if owner != "" && !isInferred && len(databases) > 0 {
+		return link.Errorf(link.CodeConflict, "the replicas in %s belong to %s, but the advertised address is %s; %s",
+			h.config.Directory, owner, h.config.Address, advice)
 	}
 	// Earlier releases wrote no address file, so only the memberships show the owner.
 	for groupID, db := range databases {
@@ -44,7 +47,11 @@ func (h *Host) claimDirectory(databases map[uint32]*database) error {
 				h.getPath(groupID, databaseSuffix), listMembers(log.membership), h.config.Address, advice)
 		}
 	}
-	return h.writeFileAtomically(path, path+temporarySuffix, []byte(h.config.Address+"\n"))
+	line := h.config.Address
+	if len(databases) > 0 {
+		line += inferredAddressSuffix
+	}
+	return h.writeFileAtomically(path, path+temporarySuffix, []byte(line+"\n"))
 }
 
 // checkManifestMarker refuses a database that has tables or write-ahead logs but no manifest marker. Pebble would

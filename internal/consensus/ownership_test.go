@@ -51,10 +51,6 @@ func testMistakenAddressAtUpgrade(t *testing.T) {
 	startNodes(other)
 	stopNodes(other)
 	other.filesystem, owner.filesystem = owner.filesystem, other.filesystem
-	if err := owner.openHost(); err == nil || !strings.HasSuffix(err.Error(), "remove "+path) {
-		t.Fatalf("Open returned %v; expected the advice to remove %s", err, path)
-	}
-	testutil.RequireNoError(t, owner.filesystem.RemoveAll(path))
 	startNodes(c.nodes...)
 	c.verifyReplicas(c.nodes...)
 }

@@ -67,6 +67,7 @@ func (r *replica) describeState() *consensuspb.SurveyResponse {
 		AppliedEntry:       r.log.applied.encode(),
 		Membership:         r.log.membership,
 		PendingMemberships: slices.Clone(r.log.pendingMemberships),
+		Epoch:              r.getEpoch(),
 	}
 }
 
@@ -115,6 +116,10 @@ func (r *replica) finishSurvey(outcome surveyOutcome) error {
 	state, now := &r.recovery, time.Now()
 	state.isSurveyRunning = false
 	r.stopIfRemoved(outcome.committed, outcome.pending)
+	if len(outcome.otherEpochAddresses) > 0 && !state.isComplete && now.After(state.nextWarningTime) {
+		r.logger.Warn("a restore replaced either this replica or these others; empty the data directories from before the restore",
+			"epoch", r.getEpoch(), "others", outcome.otherEpochAddresses)
+	}
 	if state.appliedFloor.isBefore(outcome.appliedFloor) && !state.isSurveyed {
 		state.appliedFloor = outcome.appliedFloor
 	}

@@ -33,9 +33,12 @@ type surveyOutcome struct {
 	// logFloor is the latest entry in any voter's log, and appliedFloor the latest that any member has applied.
 	// A learner cannot be elected, so an uncommitted entry that only it has is in neither.
 	logFloor, appliedFloor entryID
+	// otherEpochAddresses answered with the state of another epoch.
+	otherEpochAddresses []string
 }
 
-func (s *survey) evaluate() surveyOutcome {
+// evaluateAnswers takes the order of the logs for that of their histories.
+func (s *survey) evaluateAnswers() surveyOutcome {
 	var outcome surveyOutcome
 	for _, answer := range s.answers {
 		if answer.Membership.GetIndex() > outcome.committed.GetIndex() {

@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.registerMonitorMethods(mux)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
-		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
+		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead, GetEpoch: getEpoch,
 	}, mux)
 	if err != nil {
 		return err

@@ -95,8 +95,9 @@ func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRes
 			continue
 		}
 		groupID := uint32(index)
+		// The epoch's time is above that of every known epoch, even if the operator's clock went back.
 		options := consensus.RestoreOptions{
-			Voters: members.Voters, Learners: members.Learners, Time: restoreTime,
+			Voters: members.Voters, Learners: members.Learners, Time: time.UnixMilli(max(request.TimeMs, directory.EpochTimeMs)),
 			Seed: func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) },
 		}
 		if request.HasBackup {

@@ -30,16 +30,25 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 	}
 	calls.Wait()
 	merged := proto.CloneOf(directory)
-	merged.EpochTimeMs = max(now.UnixMilli(), directory.EpochTimeMs+1)
+	merged.EpochTimeMs = advanceEpochTime(now.UnixMilli(), directory.EpochTimeMs)
 	for _, answer := range answers {
 		if backup != nil {
 			answer = inferRevocations(backup.Directory, answer)
 		}
 		merged = merged.MergeRevocations(answer)
 		raiseCopyCounts(merged.Settings, answer.GetSettings())
-		merged.EpochTimeMs = max(merged.EpochTimeMs, answer.GetEpochTimeMs()+1)
+		merged.EpochTimeMs = advanceEpochTime(merged.EpochTimeMs, answer.GetEpochTimeMs())
 	}
 	return merged
+}
+
+// advanceEpochTime returns timeMs, unless the clock went back since an earlier epoch began. The time is the restored
+// groups' first Raft term, so it must then exceed that epoch's by more than the number of its elections.
+func advanceEpochTime(timeMs, earlierMs int64) int64 {
+	if timeMs > earlierMs {
+		return timeMs
+	}
+	return earlierMs + time.Hour.Milliseconds()
 }
 
 // inferRevocations returns answer, which may be nil, with the revocations that it made since saved and did not record,

@@ -5,7 +5,6 @@ package rollback
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -90,9 +89,7 @@ func TestRestoreWithEarlierClockRaisesRaftTerm(t *testing.T) {
 		_, err := wire.FinishRestore.Call(t.Context(), server, &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().Add(-time.Hour).UnixMilli()})
 		return err
 	})
-	var symptom error
 	if term := c.waitForRestoredTerm(replacedTerm); term <= replacedTerm {
-		symptom = fmt.Errorf("the restored root group has term %d, and the replaced one had %d", term, replacedTerm)
+		t.Errorf("the restored root group has term %d; expected more than the replaced one's %d", term, replacedTerm)
 	}
-	testutil.ExpectFailure(t, "A clock that goes back between two restores", symptom)
 }
