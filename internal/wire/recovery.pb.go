@@ -1664,7 +1664,9 @@ func (x *MissingReference) GetHasFile() bool {
 type CoordinatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False while the coordinator replays uptime history, during which it cannot serve as leader.
-	HasRoster     bool             `protobuf:"varint,3,opt,name=has_roster,json=hasRoster,proto3" json:"has_roster,omitempty"`
+	HasRoster bool `protobuf:"varint,3,opt,name=has_roster,json=hasRoster,proto3" json:"has_roster,omitempty"`
+	// True if the coordinator reached no registered gateway at some time in the last seconds.
+	WasIsolated   bool             `protobuf:"varint,4,opt,name=was_isolated,json=wasIsolated,proto3" json:"was_isolated,omitempty"`
 	Replicas      []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1703,6 +1705,13 @@ func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
 func (x *CoordinatorStatus) GetHasRoster() bool {
 	if x != nil {
 		return x.HasRoster
+	}
+	return false
+}
+
+func (x *CoordinatorStatus) GetWasIsolated() bool {
+	if x != nil {
+		return x.WasIsolated
 	}
 	return false
 }
@@ -2016,10 +2025,11 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"l\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\x8f\x01\n" +
 	"\x11CoordinatorStatus\x12\x1d\n" +
 	"\n" +
-	"has_roster\x18\x03 \x01(\bR\thasRoster\x128\n" +
+	"has_roster\x18\x03 \x01(\bR\thasRoster\x12!\n" +
+	"\fwas_isolated\x18\x04 \x01(\bR\vwasIsolated\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\"\xb3\x01\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
