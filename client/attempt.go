@@ -23,6 +23,10 @@ const (
 	comparisonDelay     = 100 * time.Millisecond
 	maxComparedGateways = 2
 	stallMargin         = 150 * time.Millisecond
+	// The first attempt of a request is repeated after stuckIntervals times ProbeInterval without progress.
+	stuckIntervals = 15
+	// minStoreRate is the rate in bytes per second at which the slowest peers are expected to receive an upload.
+	minStoreRate = 10_000
 	// While no other gateway answers either, an operation tolerates silence for maxSilentIntervals times ProbeInterval.
 	maxSilentIntervals = 10
 )
@@ -31,7 +35,7 @@ const (
 //
 // A gateway verifies a whole response before it sends the header, which takes minutes for a large file, so no fixed
 // timeout fits. A request that makes no progress is instead cancelled when its gateway fails to answer a probe
-// and another gateway answers one.
+// and another gateway answers one, or after a timeout that doubles with each attempt.
 type attempt struct {
 	ctx     context.Context
 	client  *Client
@@ -45,7 +49,14 @@ type attempt struct {
 	// an operation waits for maxSilentIntervals only once.
 	silentSince time.Time
 	hasProgress atomic.Bool
+	// stuckTimeout limits the time since progressAt, or is zero. A body extends it by the time that the peers may need.
+	stuckTimeout time.Duration
+	progressAt   time.Time
+	bodyBytes    atomic.Int64
 }
+
+// errStuck ends an attempt whose gateway answers probes, but not the request.
+var errStuck = errors.New("no progress")
 
 func (a *attempt) runOperation(parent context.Context, operation func(*attempt) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
@@ -79,7 +90,8 @@ func (a *attempt) listUsableAlternatives() (usable []*gateway) {
 
 // waitForFailure returns an error once the attempt must leave its gateway, or nil when the attempt ends.
 func (a *attempt) waitForFailure() error {
-	for startedAt := time.Now(); ; {
+	a.progressAt = time.Now()
+	for startedAt := a.progressAt; ; {
 		interval := a.client.options.ProbeInterval
 		if len(a.alternatives) > 0 {
 			interval = min(max(time.Since(startedAt)/checkBackoffDivisor, checkInterval), maxCheckInterval, interval)
@@ -100,10 +112,13 @@ func (a *attempt) waitForFailure() error {
 func (a *attempt) checkGateway() error {
 	hadProgress, alternatives := a.hasProgress.Swap(false), a.listUsableAlternatives()
 	if hadProgress {
-		a.silentSince = time.Time{}
+		a.silentSince, a.progressAt = time.Time{}, time.Now()
 		if len(alternatives) == 0 {
 			return nil
 		}
+	}
+	if timeout := a.stuckTimeout + time.Duration(a.bodyBytes.Load()/minStoreRate)*time.Second; a.stuckTimeout > 0 && time.Since(a.progressAt) > timeout {
+		return fmt.Errorf("gateway %s: %w for %v", a.gateway, errStuck, timeout)
 	}
 	own := a.client.getOrStartProbe(a.gateway)
 	switch isDone := a.waitForOwnProbe(own, alternatives); {
@@ -196,6 +211,7 @@ func (a *attempt) skipOldGateway(err error) error {
 
 func (a *attempt) setBody(request *http.Request, body uploadBody) {
 	request.Header.Set(SHA256Header, body.hash)
+	a.bodyBytes.Store(body.size)
 	if body.size > expectContinueBytes {
 		request.Header.Set("Expect", "100-continue")
 	}

@@ -55,7 +55,7 @@ type Options struct {
 	RetryDelay time.Duration
 	// ProbeInterval is how long a request may make no progress before the client checks that its gateway is alive,
 	// and also the timeout of that check. The default is 3 s. While no other gateway answers, the request continues
-	// until the checks have failed for ten times as long.
+	// until the checks have failed for ten times as long. On a live gateway it is repeated after fifteen times as long.
 	ProbeInterval time.Duration
 }
 
@@ -140,6 +140,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	var lastErr error
 	var lastResponse *Error
 	var silentSince time.Time
+	stuckTimeout := stuckIntervals * c.options.ProbeInterval
 	for attemptIndex := range c.options.MaxAttempts {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
 			if lastResponse != nil {
@@ -161,7 +162,13 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 		if roundLength := min(len(gateways), c.options.MaxAttempts); kind != operationWrite && attemptIndex < roundLength {
 			current.alternatives = gateways[attemptIndex+1 : roundLength]
 		}
-		lastErr = current.runOperation(ctx, operation)
+		// The last attempt has no timeout, so that a slow request cannot fail by it.
+		if attemptIndex+1 < c.options.MaxAttempts {
+			current.stuckTimeout = stuckTimeout
+		}
+		if lastErr = current.runOperation(ctx, operation); errors.Is(lastErr, errStuck) {
+			stuckTimeout *= 2
+		}
 		if lastErr == nil {
 			return nil
 		}

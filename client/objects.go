@@ -26,6 +26,9 @@ const (
 // minAttachBytes is the size from which PutObject first asks whether the archive has the content.
 const minAttachBytes = 8 << 20
 
+// maxAttachBytes is the gateways' default limit of a file's size. An attachment may move that much, although it has no body.
+const maxAttachBytes = 16 << 30
+
 // Name identifies an object. The S3 endpoint has the same buckets and keys.
 type Name struct {
 	Bucket string `json:"bucket"`
@@ -131,6 +134,7 @@ func (c *Client) AttachObject(ctx context.Context, name Name, hash string, optio
 func makeAttachment(name Name, hash string, options PutOptions, result *Object) func(*attempt) error {
 	path := fmt.Sprintf("%s?overwrite=%t&attach=%s", name.makePath("objects"), options.Overwrite, url.QueryEscape(hash))
 	return func(attempt *attempt) error {
+		attempt.bodyBytes.Store(maxAttachBytes)
 		return attempt.exchangeJSON(http.MethodPut, path, result, options.setHeaders)
 	}
 }

@@ -42,6 +42,12 @@ no version. A gateway answers 428 with the version that the change would destroy
 `TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
 A deadline instead would refuse large uploads behind a buffering proxy. After three lost races the client omits the header, because one of N writers would pass in each round.
 
-**What remains.** For any other client, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
+**An outage hides the disconnect.** A model tester dropped a gateway's packets for 2 s, interrupted `rm -r` and ran `put`. The reset was lost, so the gateway took a new fence after the `put`.
+The named version fixes that for our client. For the others, a change now gets 503 if its object was written over a second after the client's last byte (`TestChangeOfSilentClientKeepsLaterUpload`).
+So an upload that takes over a second must be repeated if another write of its key overtakes it. Answering it with success instead would lose it if that write was conditional.
+
+**Repeated uploads by hash.** Two model testers found that a late attempt pinned a file that had a name by then, and wrote copies that an outage of the catalog then served. The leader now checks the key at the intent, and a recorded key never adds the reference.
+
+**What remains.** For any other client's held request, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
 must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a move or a change of metadata; none of these destroys content. A command that the leader proposed before its deadline can commit just after the 503, but
 never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

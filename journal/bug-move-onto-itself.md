@@ -14,8 +14,9 @@ key, if the upload sets no new header. A completion whose parts are all marked, 
 | Refuse UploadPartCopy from the own key | Rejected. Appending and truncating need it. |
 | Count a new `Content-Type` as a change | Failed with version 1 of the aws CLI, which guesses the type from the key in a move. That request equals the one of `cp --content-type`. |
 | Never count it | A second model tester showed that this broke `cp --content-type` for every client. It is now ignored only from that version. |
+| Compare header values as bytes | A third model tester lost objects with an accented file name or an `Expires` date, which clients re-encode. A change of such a value no longer counts. |
 
 **Tests.** `TestCopyOntoItsSourceNeedsAChange` and `TestMultipartCopyOntoItsSourceNeedsAChange`.
 
-**Cost.** A part's record has one more field, which older programs keep and ignore. A multipart copy onto itself that only removes metadata, or with version 1 of the aws CLI only changes the type,
+**Cost.** A part's record has one more field, which older programs keep and ignore. A multipart copy onto itself that only removes metadata, only replaces such a value, or with version 1 of the aws CLI only changes the type,
 is refused; CopyObject does both at any size.

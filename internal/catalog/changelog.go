@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -159,13 +160,35 @@ func (l *changeLog) recordRequest(requestKey []byte, result *wire.NameResult) {
 	}
 }
 
-// commitUploadOnce keeps a further attempt of an upload by hash from creating its file again after a delete.
+// isUndoneUpload reports whether file has lost the reference that an upload by hash gave it.
+func isUndoneUpload(file *catalogpb.FileRecord) bool {
+	return file.State != catalogpb.FileRecord_STATE_COMMITTED || !file.HasHashReference
+}
+
+// IsRepeatedUpload reports whether an upload by hash with requestKey has succeeded, and was then undone by a delete.
+func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, error) {
+	state := &wire.ChangeLog{}
+	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); err != nil || !hasLog || len(requestKey) == 0 {
+		return false, err
+	}
+	for _, period := range []uint64{state.Period, state.Period - 1} {
+		if isRecorded, err := readRecord(reader, makePeriodKey(prefixRequest, period, requestKey), &wire.NameResult{}); err != nil {
+			return false, err
+		} else if isRecorded {
+			file, err := ReadFile(reader, fileID)
+			return err == nil && isUndoneUpload(file), err
+		}
+	}
+	return false, nil
+}
+
+// commitUploadOnce keeps a further attempt of an upload by hash from undoing a delete.
 func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Result {
 	if len(command.RequestKey) == 0 {
 		return t.commitUpload(command)
 	}
 	log := t.openChangeLog(true)
-	if first := log.findRequest(command.RequestKey); first != nil && t.readFile(command.FileId).State != catalogpb.FileRecord_STATE_COMMITTED {
+	if first := log.findRequest(command.RequestKey); first != nil && isUndoneUpload(t.readFile(command.FileId)) {
 		return Result{Name: first}
 	}
 	result := t.commitUpload(command)

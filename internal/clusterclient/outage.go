@@ -15,6 +15,9 @@ const (
 
 func (c *Client) adoptFromGateways() {
 	own := c.GetDirectory()
+	if own == nil {
+		return
+	}
 	c.watchMutex.Lock()
 	reportCount, _ := countReports(own, c.watchers)
 	c.watchMutex.Unlock()

@@ -34,6 +34,16 @@ func TestNewerDirectoryComesFromGatewayWhileCoordinatorsAreDown(t *testing.T) {
 	waitUntil(t, "the client has the gateway's directory", func() bool { return client.GetConfirmedDirectory().GetVersion() == 5 })
 }
 
+func TestOutageBeforeFirstDirectoryAsksNoGateway(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3)
+	client := c.newClient(Options{CoordinatorAddresses: c.addresses, OnConfirmedDirectory: func(*wire.Directory) {}})
+	client.adoptFromGateways()
+	if directory := client.GetDirectory(); directory != nil {
+		t.Fatalf("the client has directory %v before any server has one", directory)
+	}
+}
+
 func TestStalledCacheWriteDelaysNoDirectory(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3)

@@ -143,7 +143,17 @@ func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, del
 
 func (g *Gateway) requestConfirmation(ctx context.Context, address string, request *wire.ConfirmDeleteRequest) (err error) {
 	if address == g.address {
-		_, err = g.confirmDelete(ctx, request)
+		// A stalled disk must not outlast ctx, as on another gateway.
+		result := make(chan error, 1)
+		g.startGoroutine(func() {
+			_, err := g.confirmDelete(ctx, request)
+			result <- err
+		})
+		select {
+		case err = <-result:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 	} else {
 		_, err = wire.ConfirmDelete.Call(ctx, g.getGateway(address), request)
 	}

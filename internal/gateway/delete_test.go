@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -84,6 +85,17 @@ func TestDeleteIsPendingUntilTombstoneIsStored(t *testing.T) {
 		testutil.RequireNoError(t, os.Remove(g.tombstones.path))
 		expectDelete(t, g, file, false, nil)
 	})
+}
+
+func TestDeleteIsPendingWhileOwnDiskIsStalled(t *testing.T) {
+	// A goroutine that waits for a mutex would stop a fake clock.
+	c := newMockCluster(1)
+	g, file := c.startGateway(t, withCache), c.addClaimedFile()
+	g.tombstones.fileMutex.Lock()
+	resume := sync.OnceFunc(g.tombstones.fileMutex.Unlock)
+	defer resume()
+	defer time.AfterFunc(deleteTimeout, resume).Stop()
+	expectDelete(t, g, file, true, ErrDeletePending)
 }
 
 func TestUnregisteredGatewayReadsOnlyThroughCatalog(t *testing.T) {

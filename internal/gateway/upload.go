@@ -147,7 +147,11 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 }
 
 func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
-	if err := s.beginUpload(ctx); err != nil {
+	var requestKey []byte
+	if len(reference) == 0 {
+		requestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+	}
+	if err := s.beginUpload(ctx, requestKey); err != nil {
 		return false, err
 	}
 	synced, err := s.awaitRule(ctx)
@@ -163,7 +167,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		target.isRecorded = true
 	}
 	if len(reference) == 0 {
-		request.RequestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+		request.RequestKey = requestKey
 		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
 			return false, err
 		}
@@ -190,14 +194,16 @@ func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
 }
 
 // beginUpload commits the intent in a batch, and starts the first targets.
-func (s *uploadSession) beginUpload(ctx context.Context) error {
+func (s *uploadSession) beginUpload(ctx context.Context, requestKey []byte) error {
 	request, actor := s.newIntentRequest(), auth.GetActor(ctx)
-	request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
+	request.RequiresCapacity, request.RequestKey = actor != nil && actor.IsBucketLimited(), requestKey
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
 	switch {
 	case err != nil || s.sharedAppend != nil:
 		return err
+	case result.CommitUpload.GetIsRepeated():
+		return errStoredByEarlierAttempt
 	case result.BeginUpload == nil:
 		return s.requestTargets(ctx)
 	}

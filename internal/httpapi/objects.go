@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
@@ -43,8 +44,9 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 	var body io.WriterTo
 	if request.Method == http.MethodGet && selected.Length > 0 {
 		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
+		stop := httpbody.StartInterimResponses(current.writer, request, selected.Length)
 		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
-		if err != nil {
+		if stop(); err != nil {
 			return 0, err
 		}
 		defer content.Close()

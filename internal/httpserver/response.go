@@ -57,6 +57,11 @@ func (r *response) WriteHeader(status int) {
 	if r.hasHeader {
 		return
 	}
+	if status == http.StatusContinue {
+		r.output = append(r.output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+		_ = r.send(nil) // The next write reports the same error.
+		return
+	}
 	r.hasHeader = true
 	r.hasBody = !r.isHead && status != http.StatusNoContent && status != http.StatusNotModified
 	r.frameBody(status)

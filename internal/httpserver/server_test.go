@@ -237,6 +237,24 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 	})
 }
 
+func TestReadLoopSendsInterimResponseAtOnce(t *testing.T) {
+	received := make(chan struct{})
+	conn := startServer(t, Config{Handler: newHandler(func(writer http.ResponseWriter, request *http.Request) {
+		writer.WriteHeader(http.StatusContinue)
+		select {
+		case <-received:
+		case <-request.Context().Done():
+		}
+		fmt.Fprint(writer, "body")
+	})}, false).dialReadLoop()
+	conn.sendRead("/special")
+	conn.receive("GET", http.StatusContinue)
+	close(received)
+	if _, body := conn.receive("GET", http.StatusOK); string(body) != "body" {
+		t.Errorf("the body is %q", body)
+	}
+}
+
 func TestHTTP2IsNegotiated(t *testing.T) {
 	server := startServer(t, Config{Handler: http.HandlerFunc(serveContent)}, true)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: server.clientTLS, ForceAttemptHTTP2: true}}

@@ -57,7 +57,7 @@ func (s *shard) setBucket(ctx context.Context, bucket string, record *wire.Bucke
 func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket string, record *wire.BucketRecord) (isDone, isRepeated bool, err error) {
 	changeguard.WaitForDisconnect(ctx)
 	requestKey := changeguard.ComputeRequestKey(ctx, s.getDirectory(), action, bucket)
-	result, err := s.sendFenced(ctx, shard, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+	result, err := s.sendFenced(ctx, shard, func() error { return nil }, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}
 		return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: command}})
 	})

@@ -57,23 +57,27 @@ func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error
 
 // sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
 // can still be proposed, unless ctx has ended. Before catalog version 3 it calls send once, with a nil sequence.
-func (s *Store) sendFenced(ctx context.Context, shard *shard,
+// check precedes each call of send, and the fence covers any change after it.
+func (s *Store) sendFenced(ctx context.Context, shard *shard, check func() error,
 	send func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
 ) (*wire.NameResult, error) {
 	if !s.hasCatalogVersion3() {
-		if err := s.checkRequest(ctx, 0); err != nil {
+		if err := cmp.Or(check(), s.checkRequest(ctx, 0)); err != nil {
 			return nil, err
 		}
 		return send(nil, nil)
 	}
 	for startedAt := time.Now(); ; {
 		sequence, deadline, err := s.readFence(ctx, shard)
+		if err == nil {
+			err = check()
+		}
 		if err != nil {
 			return nil, err
 		}
 		result, err := send(&sequence, deadline.LeaderTime)
-		if err == nil || changeguard.IsVersionError(err) {
-			return result, err
+		if err == nil {
+			return result, nil
 		}
 		if link.GetCode(err) != link.CodeAborted || time.Since(startedAt) > callTimeout {
 			deadline.WaitForExpiry(ctx)
@@ -153,15 +157,15 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
 		changeguard.WaitForDisconnect(ctx)
 	}
+	checkVersion := func() error {
+		if !change.IsObjectChange() || change.Condition.GetIsAbsent() || change.Condition.GetIsEqual() || len(change.Condition.GetReference()) > 0 {
+			return nil
+		}
+		return s.CheckVersion(ctx, Name{change.Bucket, change.Key})
+	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
-		result, err := s.sendFenced(ctx, shard, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-			// The fence covers any change after this read.
-			if change.Condition == nil {
-				if err := s.CheckVersion(ctx, Name{change.Bucket, change.Key}); err != nil {
-					return nil, err
-				}
-			}
+		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
 			return s.submitChange(ctx, shard, change)
 		})

@@ -2,12 +2,10 @@ package names
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
-	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -66,23 +64,6 @@ func (s *Store) Visit(ctx context.Context, name Name, use func(*Object) error) e
 		previous = object
 	}
 	return newContentionError(name)
-}
-
-// CheckVersion is changeguard.CheckVersion for the name's current object, if it has one. Every unconditional change
-// calls it before its commit. An earlier call only saves the work of a change that would be refused.
-func (s *Store) CheckVersion(ctx context.Context, name Name) error {
-	if !changeguard.NeedsVersion(ctx) {
-		return nil
-	}
-	shard, err := s.findShard(ctx, name)
-	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
-		return err
-	}
-	object := &Object{}
-	if isFound, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key), object); !isFound || err != nil {
-		return err
-	}
-	return changeguard.CheckVersion(ctx, object.Reference)
 }
 
 // Put stores a received body under a name. The caller closes upload.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -22,12 +23,21 @@ func newSelfCopyError(name names.Name) error {
 func hasNewHeader(headers []*wire.ObjectHeader, object *names.Object, userAgent string) bool {
 	return slices.ContainsFunc(headers, func(header *wire.ObjectHeader) bool {
 		current := names.GetHeader(object, header.Name)
-		if header.Name != "Content-Type" {
-			return string(header.Value) != current
+		if header.Name == "Content-Type" {
+			// Version 1 of the aws CLI guesses the type from the key, in a move too.
+			if current = cmp.Or(current, defaultTypeValue[0]); strings.HasPrefix(userAgent, "aws-cli/1.") {
+				return false
+			}
 		}
-		// Version 1 of the aws CLI guesses the type from the key, in a move too.
-		return string(header.Value) != cmp.Or(current, defaultTypeValue[0]) && !strings.HasPrefix(userAgent, "aws-cli/1.")
+		return !mayBeReencoded(header.Name, current) && !slices.Equal(strings.Fields(string(header.Value)), strings.Fields(current))
 	})
+}
+
+// mayBeReencoded reports whether a client may send a value back in other bytes than it read. Clients parse dates, and
+// convert non-ASCII bytes, percent escapes and the encoded words of RFC 2047.
+func mayBeReencoded(name, value string) bool {
+	return (name == "Expires" && value != "") || strings.Contains(value, "=?") ||
+		strings.ContainsFunc(value, func(character rune) bool { return character == '%' || character > unicode.MaxASCII })
 }
 
 // isSelfCopy reports whether parts would replace their source with itself.

@@ -3,6 +3,8 @@ package shardleader
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/crypt"
@@ -63,6 +65,12 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		if _, err := crypt.ParseFileID(write.BeginUpload.FileId); err != nil {
 			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
 		}
+		if isRepeated, err := l.isRepeatedUpload(write.BeginUpload); isRepeated || err != nil {
+			// Copies of a new generation would be served during an outage of the catalog.
+			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) {
+				return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsRepeated: true}}, nil
+			}}, err
+		}
 		if err := l.checkCapacity(write.BeginUpload); err != nil {
 			return preparedWrite{}, err
 		}
@@ -116,4 +124,12 @@ func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) error {
 	}
 	_, err := write.finish(result)
 	return err
+}
+
+func (l *Leader) isRepeatedUpload(request *wire.BeginUploadRequest) (isRepeated bool, err error) {
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		isRepeated, err = catalog.IsRepeatedUpload(reader, request.RequestKey, request.FileId)
+		return err
+	})
+	return isRepeated, err
 }

@@ -463,8 +463,10 @@ type BeginUploadRequest struct {
 	LatePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=late_peer_ids,json=latePeerIds,proto3" json:"late_peer_ids,omitempty"`
 	// True refuses known content whenever a new file would find no holders, so that the client cannot tell them apart.
 	RequiresCapacity bool `protobuf:"varint,20,opt,name=requires_capacity,json=requiresCapacity,proto3" json:"requires_capacity,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CommitUploadRequest. If the upload must change nothing, a batch answers with CommitUploadResponse.is_repeated.
+	RequestKey    []byte `protobuf:"bytes,21,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginUploadRequest) Reset() {
@@ -537,6 +539,13 @@ func (x *BeginUploadRequest) GetRequiresCapacity() bool {
 		return x.RequiresCapacity
 	}
 	return false
+}
+
+func (x *BeginUploadRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
 }
 
 type BeginUploadResponse struct {
@@ -1807,7 +1816,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xdd\x01\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xfe\x01\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1815,7 +1824,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"sealedSize\x12&\n" +
 	"\x0ffailed_peer_ids\x18\x04 \x03(\x06R\rfailedPeerIds\x12\"\n" +
 	"\rlate_peer_ids\x18\x05 \x03(\x06R\vlatePeerIds\x12+\n" +
-	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\"\xe3\x01\n" +
+	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\x12\x1f\n" +
+	"\vrequest_key\x18\x15 \x01(\fR\n" +
+	"requestKey\"\xe3\x01\n" +
 	"\x13BeginUploadResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +

@@ -135,6 +135,32 @@ func TestLateAttemptOfRetriedRequestChangesNothing(t *testing.T) {
 		})
 		c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
 	})
+	c.runSubtest("put-by-hash-writes-no-copy", func(c testCluster) {
+		content := makeContent()
+		file := c.Upload(content)
+		c.runWithLateAttempt(func(archive *client.Client, _ *s3.Client) error {
+			_, err := archive.PutBytes(ctx, content)
+			return err
+		}, func() {
+			c.WaitForAnswer(0, http.MethodDelete, makeFilePath(content), nil)
+			c.WaitForDiskCopies(file, 0)
+		})
+		if holders := c.ListDiskCopies(file); len(holders) > 0 {
+			c.T.Errorf("%v have the deleted file again", holders)
+		}
+	})
+	c.runSubtest("put-by-hash-of-named-content", func(c testCluster) {
+		content := makeContent()
+		c.runWithLateAttempt(func(archive *client.Client, _ *s3.Client) error {
+			_, err := archive.PutBytes(ctx, content)
+			return err
+		}, func() {
+			c.WaitForAnswer(0, http.MethodDelete, makeFilePath(content), nil)
+			c.putObject("named", content)
+		})
+		c.deleteObject("named")
+		c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
+	})
 	c.runSubtest("delete-bucket", func(c testCluster) {
 		// The first delete finds no bucket, and the second finds one.
 		for range 2 {

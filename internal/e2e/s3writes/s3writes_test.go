@@ -128,6 +128,10 @@ func TestMultipartCopyOntoItsSourceNeedsAChange(t *testing.T) {
 		{"new metadata", "video", "", s3.CreateMultipartUploadInput{Key: key, Metadata: metadata}, whole},
 		{"the same metadata", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, Metadata: metadata}, whole},
 		{"omitted metadata", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key}, []string{"bytes=0-5242880"}},
+		{"an accented name", "video", "", s3.CreateMultipartUploadInput{Key: key, ContentDisposition: new("inline; filename=Café")}, whole},
+		{"that name as Latin-1", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, ContentDisposition: new("inline; filename=CafÃ©")}, whole},
+		{"a date", "video", "", s3.CreateMultipartUploadInput{Key: key, Expires: new(time.Unix(1, 0))}, whole},
+		{"another date", "video", "InvalidRequest", s3.CreateMultipartUploadInput{Key: key, Expires: new(time.Unix(0, 0))}, whole},
 		{"a truncation", "video", "", s3.CreateMultipartUploadInput{Key: key}, []string{"bytes=0-9"}},
 	} {
 		if code := c.copyInParts(test.input, test.sourceKey, test.ranges); code != test.expectedCode {
