@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,23 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 			}
 			return nil
 		})
+	})
+}
+
+// verifyNewCopy has a target prove a random chunk of the copy that it has just confirmed, because its word alone is no copy.
+func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget) error {
+	prover, nonce, index := s.newProver(target.peer), wire.NewProofNonce(), rand.Int64N(crypt.CountChunks(s.size))
+	target.expectProgress(prover.getStallTimeout())
+	digest, err := prover.fetchProof(ctx, crypt.ChunkRange{First: index, End: index + 1}, nonce)
+	if err != nil {
+		return fmt.Errorf("peer %016x did not prove the copy that it confirmed: %w", target.peer.ID, err)
+	}
+	return s.sealer.usePart(ctx, index/partChunks, func(part sealedPart) error {
+		sealed := part.data[index%partChunks*crypt.SealedChunkSize:]
+		if !bytes.Equal(digest, wire.ComputeProof(nonce, sealed[:min(len(sealed), crypt.SealedChunkSize)])) {
+			return fmt.Errorf("peer %016x gave a wrong proof of the copy that it confirmed: %w", target.peer.ID, fetch.ErrCorruptCopy)
+		}
+		return nil
 	})
 }
 

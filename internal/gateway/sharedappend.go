@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -15,6 +17,9 @@ import (
 // maxSharedFileBytes is the size of the largest file that shares its appends. Above it, a call and a sync cost little
 // beside the bytes.
 const maxSharedFileBytes = 256 << 10
+
+// sharedProofWindow is the number of proofs of one shared append that are in flight to one peer.
+const sharedProofWindow = 16
 
 // sharedAppend writes small uploads that have the same volume and targets, with one call to each target.
 type sharedAppend struct {
@@ -118,6 +123,8 @@ func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, re
 		return err
 	})
 	var writtenBytes int64
+	var proofs errgroup.Group
+	proofs.SetLimit(sharedProofWindow)
 	for index, session := range a.sessions {
 		err := callErr
 		if err == nil {
@@ -127,7 +134,15 @@ func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, re
 				err = fmt.Errorf("peer %016x: %w", peer.ID, err)
 			}
 		}
-		session.finishTarget(targets[index], err)
+		if err != nil {
+			session.finishTarget(targets[index], err)
+			continue
+		}
+		proofs.Go(func() error {
+			session.finishTarget(targets[index], session.verifyNewCopy(ctx, targets[index]))
+			return nil
+		})
 	}
 	a.sessions[0].gateway.metrics.writtenBytes.Add(float64(writtenBytes))
+	_ = proofs.Wait() // Each result is in its target.
 }

@@ -205,7 +205,10 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	case s.sealer == nil:
 		return s.compareCopy(ctx, target)
 	case !target.hasCopy && !s.isKnown:
-		return s.writeCopy(ctx, target)
+		if err := s.writeCopy(ctx, target); err != nil {
+			return err
+		}
+		return s.verifyNewCopy(ctx, target)
 	case !target.hasCopy:
 		return s.rewriteCopy(ctx, target)
 	}

@@ -120,6 +120,8 @@ func TestNameChangeWithInvalidUTF8FailsNoOtherWrite(t *testing.T) {
 func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const peerLatency = 200 * time.Millisecond
+		const maxDuration = 2*peerLatency + maxCommitDelay // One append and one proof.
+		c.enableProofs()
 		for _, peer := range c.peers {
 			peer.latency.Store(int64(peerLatency))
 		}
@@ -129,8 +131,8 @@ func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 		time.Sleep(3 * time.Millisecond)
 		startedAt := time.Now()
 		expectStore(t, g, c.generateFile(100, 100), true)
-		if elapsed := time.Since(startedAt); elapsed > peerLatency+maxCommitDelay {
-			t.Errorf("the upload took %v; expected at most %v", elapsed, peerLatency+maxCommitDelay)
+		if elapsed := time.Since(startedAt); elapsed > maxDuration {
+			t.Errorf("the upload took %v; expected at most %v", elapsed, maxDuration)
 		}
 		uploads.Wait()
 	})

@@ -210,7 +210,23 @@ func (l *Leader) repair(ctx context.Context, job *copyJob) error {
 	if job.transferredBytes > 0 || !job.copied.IsEmpty() {
 		l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
 	}
+	l.auditNewCopies(ctx, job)
 	return err
+}
+
+// auditNewCopies reads one chunk back from a job's destination, whose word alone is no copy. The gateway reports a
+// failure, which ends that copy and has the peer's others checked.
+func (l *Leader) auditNewCopies(ctx context.Context, job *copyJob) {
+	files := l.sampleFiles(job.copied.Intersect(l.getVolume(job.volumeID).Live), 1)
+	if files.IsEmpty() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancel()
+	audit := &copyJob{volumeID: job.volumeID, files: files, sourcePeerIDs: []uint64{job.destination.PeerID}, samplesChunk: true}
+	if err := l.runCopyJob(ctx, audit); err != nil {
+		l.Logger.Debug("a new copy failed its first audit", "error", err)
+	}
 }
 
 // writeCopies runs a job, whose copies the caller records. For a new holder the order is: reserve the slot, stage the files,

@@ -5,14 +5,12 @@ package peers
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -41,6 +39,9 @@ func connectDiscardingPeer(c *clustertest.Cluster) {
 		}
 		return response, nil, nil
 	})
+	wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
+		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, nil)}, nil
+	})
 	address := c.Client().GetDirectory().GatewayAddresses[0]
 	conn, err := link.Dial(c.T.Context(), address, identity.NewPeerTLS(authority.GetPublicKey(), privateKey, certificate), link.Options{Handler: mux})
 	c.Require(err)
@@ -56,9 +57,8 @@ func TestFalseConfirmationIsNoCopy(t *testing.T) {
 	c.WaitForPeersOnline(2)
 	connectDiscardingPeer(c)
 	c.WaitForPeersOnline(3)
-	var symptom error
-	if isUploadAcknowledged(c) {
-		symptom = errors.New("an upload was acknowledged while only two peers could store it")
+	// A file of the first size shares its appends, and one of the second does not.
+	for _, size := range []int{100, 300_000} {
+		waitForRefusal(c, size, "wrong proof of the copy that it confirmed")
 	}
-	testutil.ExpectFailure(t, "a peer's false confirmation counts as a copy until an audit or a read exposes it", symptom)
 }

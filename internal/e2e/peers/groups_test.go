@@ -17,6 +17,20 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
+// waitForRefusal repeats uploads of size bytes until one is refused with reason. None may be acknowledged.
+func waitForRefusal(c *clustertest.Cluster, size int, reason string) {
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", clustertest.MakeContent(size))
+		if c.Require(err); response.StatusCode != http.StatusServiceUnavailable {
+			c.T.Fatalf("an upload of %d bytes has status %d; expected 503", size, response.StatusCode)
+		}
+		if !strings.Contains(string(response.Body), reason) {
+			return fmt.Errorf("the refusal is %s; expected %q", response.Body, reason)
+		}
+		return nil
+	})
+}
+
 // isUploadAcknowledged repeats refused uploads until clustertest.WaitTimeout.
 func isUploadAcknowledged(c *clustertest.Cluster) bool {
 	return clustertest.Poll(clustertest.WaitTimeout, func() error {
