@@ -8,6 +8,6 @@ rewrites, and the index copy lacks the latest records.
 **Fix.** A slot's checksum is bound to its volume and offset. If the chain may be broken, the load searches the rest of the file for valid slots, and adds the copies that pass verification.
 The records in the damaged block itself still depend on the index copy: an extent does not name its file, and changing that needs a new format.
 
-**Test.** `TestLossOfFirstIndexBlockKeepsLaterRecords`. `TestRecordSurvivesDamageBeforeIndexCopyIsWritten` is an expected failure.
+**Test.** `TestLossOfFirstIndexBlockKeepsLaterRecords`. The lag of the index copy is in `bug-index-copy-lags.md`.
 
 **Cost.** One read of a pack whose index is damaged.

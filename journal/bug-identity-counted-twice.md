@@ -9,8 +9,7 @@ directory. The gateway derived a network only for an empty label, while the poli
 **Fix.** A gateway has every gateway that lists another boot decide between the two (`ClaimIdentity`), at admission and whenever such a listing appears later. A refused
 peer stays with its home gateways. A directory with copies refuses another ID, and an invitation without a name if its identity file is lost. The gateway trims the label.
 
-**Not fixed.** Without the identity file the previous ID is unknown, so any personal invitation is accepted, and another name makes the copies count twice
-(`TestLostIdentityIsNotReplacedByAnotherName`, an expected failure). A fix must store the ID with the packs.
+The refusals were later replaced: see `bug-lost-identity-counts-twice.md`.
 
 Keeping the old ID under any valid invitation was rejected: whoever has a leaked personal invitation could then undo its expulsion.
 
@@ -20,6 +19,4 @@ Keeping the old ID under any valid invitation was rejected: whoever has a leaked
 **Cost.** A restarted peer waits up to 3 s longer for admission if a stalled gateway still lists its previous process. Gateways that cannot reach each other can still
 admit one process each, if those do not share a reachable home gateway.
 
-**Open.** Three processes on one computer that declare three ISPs are still three groups (`TestOneComputerIsOneChurnGroupWhateverItDeclares`, an expected failure).
-Counting one invitation and one address as one group was not built: to a gateway, the documented trial on one network looks exactly the same, as do all
-peers behind a TCP proxy, and those clusters would refuse every upload.
+Peers on one computer that declare different ISPs are in `bug-one-computer-three-groups.md`.

@@ -69,7 +69,7 @@ func (h History) replayObservations() (*Roster, error) {
 	}
 	r := &Roster{table: Table{Population: model.population, Now: model.now, indexes: map[uint64]policy.PeerIndex{}}}
 	for _, peerID := range model.peerIDs {
-		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)), nil)
+		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)))
 	}
 	err = catalog.ScanPeers(h.Reader, func(peerID uint64, spec *wire.PeerSpec) {
 		peer := r.putPeer(peerID, spec)

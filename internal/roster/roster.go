@@ -90,6 +90,7 @@ type Roster struct {
 
 	mutex       sync.RWMutex
 	table       Table
+	computers   computerTable
 	subscribers []*Changes
 	// distrustCounts and slowCounts are the numbers of shard leaders that distrust each peer, and that found it slow.
 	distrustCounts, slowCounts map[uint64]int
@@ -237,19 +238,19 @@ func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 	index, ok := r.table.indexes[peerID]
 	if !ok {
 		index = r.table.Population.AddPeer(convertSpec(spec))
-		r.addRow(peerID, index, spec)
+		r.addRow(peerID, index)
 	}
 	peer := r.table.Peers[index]
 	if spec != nil && spec != peer.Spec && !proto.Equal(spec, peer.Spec) {
 		peer.Spec = spec
-		r.table.Population.UpdatePeer(index, convertSpec(spec))
+		r.declarePeer(index, spec)
 	}
 	return peer
 }
 
-func (r *Roster) addRow(peerID uint64, index policy.PeerIndex, spec *wire.PeerSpec) {
+func (r *Roster) addRow(peerID uint64, index policy.PeerIndex) {
 	r.table.indexes[peerID] = index
-	r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, Spec: spec, State: policy.StateUnknown})
+	r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, State: policy.StateUnknown})
 }
 
 func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {

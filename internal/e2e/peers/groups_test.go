@@ -3,16 +3,14 @@
 package peers
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -31,31 +29,25 @@ func waitForRefusal(c *clustertest.Cluster, size int, reason string) {
 	})
 }
 
-// isUploadAcknowledged repeats refused uploads until clustertest.WaitTimeout.
-func isUploadAcknowledged(c *clustertest.Cluster) bool {
-	return clustertest.Poll(clustertest.WaitTimeout, func() error {
-		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100))
-		if c.Require(err); response.StatusCode != http.StatusCreated {
-			return fmt.Errorf("status is %d; expected 201", response.StatusCode)
-		}
-		return nil
-	}) == nil
-}
-
 func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)...)
 	c.WaitForPeersOnline(0)
-	invitation := strings.TrimSpace(string(c.RequireCommand(cliutil.ExitSuccess, "invite", "--cluster-file", c.Manifest().ClusterFile)))
+	invitation := createSharedInvitation(c)
 	for index := range 3 {
-		peer := c.NewCommand("peer", "--data-directory", t.TempDir(), "--invitation", invitation, "--quota=1GB", "--time-zone=0", fmt.Sprint("--isp=isp-", index))
-		c.Require(peer.Start())
-		t.Cleanup(func() { _ = peer.Wait() }) // The end of the test's context kills the process.
+		startPeer(c, t.TempDir(), "--invitation", invitation, "--quota=1GB", fmt.Sprint("--time-zone=", index), fmt.Sprint("--isp=isp-", index))
 	}
 	c.WaitForPeersOnline(3)
-	var symptom error
-	if isUploadAcknowledged(c) {
-		symptom = errors.New("three processes with one invitation and one address supplied three churn groups")
-	}
-	testutil.ExpectFailure(t, "peers that declare different ISPs are different churn groups, even on one computer", symptom)
+	c.WaitUntil(func() error {
+		var status struct {
+			PeerCount  int `json:"peers_online"`
+			GroupCount int `json:"churn_groups_online"`
+		}
+		c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/status", nil).Body, &status))
+		if status.PeerCount != 3 || status.GroupCount != 1 {
+			return fmt.Errorf("%d peers in %d churn groups are online; expected 3 in 1", status.PeerCount, status.GroupCount)
+		}
+		return nil
+	})
+	waitForRefusal(c, 100, "churn groups")
 }

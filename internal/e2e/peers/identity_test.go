@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -17,6 +18,15 @@ import (
 
 func createSharedInvitation(c *clustertest.Cluster) string {
 	return strings.TrimSpace(string(c.RequireCommand(cliutil.ExitSuccess, "invite", "--cluster-file", c.Manifest().ClusterFile)))
+}
+
+// startPeer starts a peer outside the launcher. It is killed by kill, or at the end of the test.
+func startPeer(c *clustertest.Cluster, directory string, flags ...string) (kill func()) {
+	peer := c.NewCommand(append([]string{"peer", "--data-directory", directory}, flags...)...)
+	c.Require(peer.Start())
+	kill = sync.OnceFunc(func() { _, _ = peer.Process.Kill(), peer.Wait() })
+	c.T.Cleanup(kill)
+	return kill
 }
 
 func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
@@ -34,9 +44,7 @@ func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	c.Require(err)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &struct{}{}, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
 
-	peer := c.NewCommand("peer", "--data-directory", c.GetNode(name).DataDirectory, "--invitation", createSharedInvitation(c))
-	c.Require(peer.Start())
-	t.Cleanup(func() { _ = peer.Wait() }) // The end of the test's context kills the process.
+	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", createSharedInvitation(c))
 	c.WaitUntil(func() error {
 		if departed, err := c.ListHolders(file, "departed"); err != nil || len(departed) > 0 {
 			return fmt.Errorf("departed holders are %v; expected none: %w", departed, err)

@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// computerTable makes the peers of one computer one churn group, by giving them the time zone and network that one of them
+// declares. In a cluster that would then have too few groups for any upload, such as a trial on one machine, each
+// peer's own declaration applies.
+type computerTable struct {
+	// specs has each peer's declaration by its index, or nil.
+	specs []*wire.PeerSpec
+	// peers has the indexes by wire.PeerSpec.ComputerId. The labels of the first apply.
+	peers     map[uint64][]policy.PeerIndex
+	isApplied bool
+}
+
+// getEffectiveSpec returns a peer's declaration, with the labels of its computer if isApplied is set.
+func (t *computerTable) getEffectiveSpec(index policy.PeerIndex, isApplied bool) policy.PeerSpec {
+	spec := convertSpec(t.specs[index])
+	if peers := t.peers[t.specs[index].GetComputerId()]; isApplied && len(peers) > 1 {
+		first := convertSpec(t.specs[peers[0]])
+		spec.TimeZoneMinutes, spec.HasTimeZone, spec.Network = first.TimeZoneMinutes, first.HasTimeZone, first.Network
+	}
+	return spec
+}
+
+// hasRequiredGroups reports whether the computers' labels span the groups that an upload needs.
+func (t *computerTable) hasRequiredGroups() bool {
+	groups := map[policy.PeerSpec]bool{}
+	for index := 0; index < len(t.specs) && len(groups) < policy.RequiredGroupCount; index++ {
+		if t.specs[index] != nil {
+			spec := t.getEffectiveSpec(policy.PeerIndex(index), true)
+			groups[policy.PeerSpec{TimeZoneMinutes: spec.TimeZoneMinutes, HasTimeZone: spec.HasTimeZone, Network: strings.ToLower(spec.Network)}] = true
+		}
+	}
+	return len(groups) == policy.RequiredGroupCount
+}
+
+// declarePeer passes a new declaration to the population, for the peer and for those whose labels it changes.
+func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
+	t := &r.computers
+	if t.peers == nil {
+		t.peers = map[uint64][]policy.PeerIndex{}
+	}
+	t.specs = append(t.specs, make([]*wire.PeerSpec, len(r.table.Peers)-len(t.specs))...)
+	changed := []policy.PeerIndex{index}
+	previousID, computerID := t.specs[index].GetComputerId(), spec.GetComputerId()
+	if t.specs[index] = spec; previousID != computerID {
+		t.peers[previousID] = slices.DeleteFunc(t.peers[previousID], func(other policy.PeerIndex) bool { return other == index })
+		if changed = append(changed, t.peers[previousID]...); len(t.peers[previousID]) == 0 {
+			delete(t.peers, previousID)
+		}
+		if computerID != 0 {
+			t.peers[computerID] = append(t.peers[computerID], index)
+		}
+	}
+	if peers := t.peers[computerID]; len(peers) > 0 {
+		// A peer that is gone must not fix its computer's labels for ever.
+		if !r.table.Peers[peers[0]].IsOnline() {
+			peers[slices.Index(peers, index)], peers[0] = peers[0], index
+		}
+		if peers[0] == index {
+			changed = append(changed, peers[1:]...)
+		}
+	}
+	if isApplied := t.hasRequiredGroups(); isApplied != t.isApplied {
+		t.isApplied = isApplied
+		for other := range t.specs {
+			if len(t.peers[t.specs[other].GetComputerId()]) > 1 {
+				changed = append(changed, policy.PeerIndex(other))
+			}
+		}
+	}
+	for _, index := range changed {
+		r.table.Population.UpdatePeer(index, t.getEffectiveSpec(index, t.isApplied))
+	}
+}

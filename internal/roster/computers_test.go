@@ -1,0 +1,34 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible(t *testing.T) {
+	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
+	r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	for step, declaration := range []struct {
+		peerID, computerID uint64
+		expectedGroupCount int
+	}{
+		{1, 10, 1}, {2, 10, 2}, {3, 10, 3}, {4, 20, 4}, // Two computers would be too few.
+		{5, 0, 3}, {6, 0, 4}, {7, 10, 4},
+		{7, 10, 4}, {1, 10, 4}, // New labels of one computer.
+		{1, 30, 5}, {2, 20, 5}, {3, 0, 6},
+	} {
+		spec := &wire.PeerSpec{ComputerId: declaration.computerID, Network: fmt.Sprint("isp-", step), TimeZoneMinutes: new(int32(60 * step))}
+		peer := r.putPeer(declaration.peerID, spec)
+		r.table.Peers[peer.Index] = peer
+		groups := map[int32]bool{}
+		for _, peer := range r.table.Peers {
+			groups[population.GetFactors(peer.Index).Group] = true
+		}
+		if len(groups) != declaration.expectedGroupCount {
+			t.Fatalf("step %d leaves %d groups; expected %d", step, len(groups), declaration.expectedGroupCount)
+		}
+	}
+}
