@@ -5,7 +5,7 @@
 **Cause.** The gateway believed a peer that said it had synced new content. Only known content needed a proof.
 
 **Fix.** After its confirmation, each holder must prove a random chunk under a new nonce, in a call of its own. An honest peer answers that from its index and its pack. A holder that fails is
-replaced like any failed target. The destination of a repair has one chunk read back at once, and a failure there has its other copies checked.
+replaced like any failed target. The destination of a repair has one chunk read back before its copies are recorded. Doing that afterwards failed: the record ends the repair, which cancelled the read.
 
 **What no check can do.** Until its last answer, a peer that will discard the bytes afterwards sends the same messages as an honest one, so no rule at the upload can tell them apart. At the
 acknowledgement it does have the file, and its later loss is that of a failed disk, which audits and reads find.

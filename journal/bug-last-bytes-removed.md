@@ -46,7 +46,7 @@ one proof, for which the peer checks the pack's file (`TestReadBackFromDeletedPa
 everywhere would keep all its holders from leaving.
 
 **Still possible.** The empty slot of a holder that departed before it could be fenced counts toward the limit, because a write may have reached it.
-A peer of an earlier release checks no token, and neither can one whose clock stood still while it was suspended.
+A peer of an earlier release checks no token (`bug-late-order-at-earlier-release.md`), and neither can one whose clock stood still while it was suspended.
 
 **Tests.** `lastcopy_test.go`, mostly also with peers of release 1 and at catalog version 2, and `TestRemovalOrderWithExpiredTokenIsRefused`.
 

@@ -10,5 +10,4 @@
 
 **Cost.** None.
 
-**Open.** A second model tester restarted the peer without its drive, so that it enrolled again on the empty mount point, and that peer could leave. It looks like one whose disk was erased.
-Making it wait for files that it no longer has was rejected: one lost file would keep every holder of its volume from leaving. `TestLeaveWaitsForDriveThatWasAbsentAtStart` is an expected failure.
+A peer that restarts without its drive is in `bug-leave-on-empty-mount-point.md`.

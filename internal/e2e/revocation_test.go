@@ -35,10 +35,14 @@ func (c *testCluster) requireRefusedEnrollment(invitation string) {
 }
 
 func TestRevokedInvitationKeepsItsPeersUntilConfirmedExpulsion(t *testing.T) {
-	c := startThreePeerCluster(t)
+	// The invited peers share a computer, so their declared groups count only in a cluster that has too few others.
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(3), 3
+		for index := range options.Peers {
+			options.Peers[index].Stopped = true
+		}
+	})
 	invitation := c.createInvitation()
-	c.forNodes(c.KillNode, c.listNodes(localcluster.RolePeer)...)
-	c.waitForPeersOnline(0)
 	var directory string
 	var stop func()
 	for index := range 3 {

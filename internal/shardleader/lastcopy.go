@@ -5,6 +5,7 @@ package shardleader
 // damaged can be the best that is left of a file.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -256,7 +257,21 @@ func (l *Leader) verifyStoredCopies(ctx context.Context, job *copyJob) error {
 		job.copied = ""
 		return err
 	}
-	return readErr
+	return cmp.Or(l.excludeUnlistedCopies(ctx, job), readErr)
+}
+
+// excludeUnlistedCopies follows a proof, which covers one file. If the proof made the source load a pack that had replaced
+// the one that was read, the others may be gone.
+func (l *Leader) excludeUnlistedCopies(ctx context.Context, job *copyJob) error {
+	if job.copied.Count() < 2 {
+		return nil
+	}
+	listed, _, err := l.listStoredFiles(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
+	unlisted := job.copied.Subtract(listed).Intersect(l.getVolume(job.volumeID).Live)
+	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
+		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)
+	}
+	return err
 }
 
 // proveStorage asks a job's one source for a proof of the first live one of generations.

@@ -77,6 +77,11 @@ func (m *maintenance) pollPeer(ctx context.Context, peer *peerState, release *pe
 	request := &wire.PollReleasesRequest{
 		Shard: m.Shard.GetMeta().Shard, ShardCount: m.Settings.ShardCount, HeldVolumeCount: int64(len(peer.volumes)), WaitReason: release.waitReason,
 	}
+	if request.HeldVolumeCount == 0 {
+		if err := m.checkOfflineSiblings(peer); err != nil {
+			request.HeldVolumeCount, request.WaitReason = 1, err.Error()
+		}
+	}
 	var response *wire.PollReleasesResponse
 	peerID := peer.ID
 	m.startTask(ctx, taskReleasePoll, &release.poll, func(ctx context.Context) (err error) {
@@ -128,6 +133,10 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 }
 
 func (m *maintenance) startReleaseStep(ctx context.Context, state *volumeState, holder *catalog.Holder, progress *volumeRelease) {
+	if err := m.checkLostFiles(state.volume, holder); err != nil {
+		progress.blocker = err
+		return
+	}
 	step, err := m.planReleaseStep(state, holder, progress)
 	if err != nil {
 		progress.blocker = err

@@ -207,26 +207,29 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 // repair runs a job, and records its copies as a repair.
 func (l *Leader) repair(ctx context.Context, job *copyJob) error {
 	err := l.writeCopies(ctx, job)
+	err = cmp.Or(err, l.auditNewCopies(ctx, job))
 	if job.transferredBytes > 0 || !job.copied.IsEmpty() {
 		l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
 	}
-	l.auditNewCopies(ctx, job)
 	return err
 }
 
-// auditNewCopies reads one chunk back from a job's destination, whose word alone is no copy. The gateway reports a
-// failure, which ends that copy and has the peer's others checked.
-func (l *Leader) auditNewCopies(ctx context.Context, job *copyJob) {
+// auditNewCopies reads one chunk back from a job's destination, whose word alone is no copy. After a failure the job
+// has no copies, and those that the peer lists count only once they were read back.
+func (l *Leader) auditNewCopies(ctx context.Context, job *copyJob) error {
 	files := l.sampleFiles(job.copied.Intersect(l.getVolume(job.volumeID).Live), 1)
 	if files.IsEmpty() {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readProbeTimeout)
 	defer cancel()
 	audit := &copyJob{volumeID: job.volumeID, files: files, sourcePeerIDs: []uint64{job.destination.PeerID}, samplesChunk: true}
-	if err := l.runCopyJob(ctx, audit); err != nil {
-		l.Logger.Debug("a new copy failed its first audit", "error", err)
+	// A timeout or a departure says nothing about the copy.
+	if err := l.runCopyJob(ctx, audit); err != nil && !audit.damaged.IsEmpty() {
+		job.copied, job.hasPeerFailed = "", true
+		return fmt.Errorf("peer %016x did not return a copy that it confirmed: %w", job.destination.PeerID, err)
 	}
+	return nil
 }
 
 // writeCopies runs a job, whose copies the caller records. For a new holder the order is: reserve the slot, stage the files,

@@ -16,8 +16,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
-func createSharedInvitation(c *clustertest.Cluster) string {
-	return strings.TrimSpace(string(c.RequireCommand(cliutil.ExitSuccess, "invite", "--cluster-file", c.Manifest().ClusterFile)))
+func createInvitation(c *clustertest.Cluster, flags ...string) string {
+	return strings.TrimSpace(string(c.RequireCommand(cliutil.ExitSuccess, append([]string{"invite", "--cluster-file", c.Manifest().ClusterFile}, flags...)...)))
 }
 
 // startPeer starts a peer outside the launcher. It is killed by kill, or at the end of the test.
@@ -44,7 +44,7 @@ func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	c.Require(err)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &struct{}{}, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
 
-	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", createSharedInvitation(c))
+	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", createInvitation(c))
 	c.WaitUntil(func() error {
 		if departed, err := c.ListHolders(file, "departed"); err != nil || len(departed) > 0 {
 			return fmt.Errorf("departed holders are %v; expected none: %w", departed, err)

@@ -3,38 +3,62 @@
 package peers
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/peer"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
+// The mount point gets the drive's peer ID from a personal invitation, and another from a shared one.
 func TestLeaveWaitsForDriveThatWasAbsentAtStart(t *testing.T) {
-	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
-	c.WaitForDiskCopies(c.Upload(clustertest.MakeContent(100)), 3)
-	names := c.ListNodes(localcluster.RolePeer)
-	c.ApplyToNodes(c.KillNode, names...)
-	c.WaitForPeersOnline(0)
-	directory := c.GetNode(names[0]).DataDirectory
-	c.Require(os.Rename(directory, directory+".unplugged"))
-	c.Require(os.Mkdir(directory, 0o700))
-	c.ApplyToNodes(c.StartNode, names[0])
-	c.WaitForPeersOnline(1)
-	c.RequireCommand(cliutil.ExitSuccess, "peer", "leave", "--no-wait", "--data-directory", directory)
-	var symptom error
-	if clustertest.Poll(clustertest.WaitTimeout, func() error {
-		if _, err := os.Stat(filepath.Join(directory, peer.IdentityFileName)); err == nil {
-			return errors.New("the peer has not left")
-		}
-		return nil
-	}) == nil {
-		symptom = errors.New("the peer left while its drive had a copy of an unreachable file")
+	for name, inviteFlags := range map[string][]string{"personal invitation": {"--name", "alice"}, "shared invitation": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
+			directory := filepath.Join(t.TempDir(), "drive")
+			flags := []string{"--invitation", createInvitation(c, inviteFlags...), "--quota=1GB", "--isp=other"}
+			kill := startPeer(c, directory, flags...)
+			c.WaitForPeersOnline(4)
+			others := c.ListNodes(localcluster.RolePeer)
+			c.ApplyToNodes(c.KillNode, others[0])
+			c.WaitForPeersOnline(3)
+			c.WaitForHolders(c.Upload(clustertest.MakeContent(100)), "online", 3)
+			kill()
+			c.ApplyToNodes(c.KillNode, others[1:]...)
+			c.WaitForPeersOnline(0)
+
+			c.Require(os.Rename(directory, directory+".unplugged"))
+			startPeer(c, directory, flags...)
+			c.WaitForPeersOnline(1)
+			c.RequireCommand(cliutil.ExitSuccess, "peer", "leave", "--no-wait", "--data-directory", directory)
+			hasLeft := func() bool {
+				_, err := os.Stat(filepath.Join(directory, peer.IdentityFileName))
+				return err != nil
+			}
+			c.WaitUntil(func() error {
+				status, err := peer.Control(t.Context(), directory, peer.Change{})
+				if hasLeft() {
+					t.Fatal("the peer left while its drive had a copy of an unreachable file")
+				}
+				if err == nil && (status.Release == nil || !strings.Contains(status.Release.WaitReason, "drive is disconnected")) {
+					return fmt.Errorf("the release is %+v; expected it to wait for the drive", status.Release)
+				}
+				return err
+			})
+
+			// A peer whose disk was really erased can leave once the file is reachable.
+			c.ApplyToNodes(c.StartNode, others...)
+			c.WaitUntil(func() error {
+				if !hasLeft() {
+					return fmt.Errorf("the peer in %s has not left", directory)
+				}
+				return nil
+			})
+		})
 	}
-	testutil.ExpectFailure(t, "a peer that enrolled again on an empty mount point leaves without its drive", symptom)
 }
