@@ -8,7 +8,7 @@
 of a computer the labels of one. Computers behind one proxy or router stay distinct, which the address alone could not show.
 
 **Limits.** A cluster that would be left with fewer than three groups could acknowledge nothing, so there the declarations apply. That keeps the documented trial on one machine working.
-Separate invitations are the operator's statement that peers are separate, and local clusters rely on it. A modified program can send any digest.
+Separate invitations are the operator's statement that peers are separate, and local clusters rely on it (`TestOneComputerWithSeveralInvitationsIsOneChurnGroup`, an expected failure). A modified program can send any digest.
 
 **Tests.** `TestOneComputerIsOneChurnGroupWhateverItDeclares` and `TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible`.
 

@@ -4,6 +4,7 @@ package peers
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -50,4 +52,14 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 		return nil
 	})
 	waitForRefusal(c, 100, "churn groups")
+}
+
+// Local clusters depend on this behavior: each of their peers has a personal invitation.
+func TestOneComputerWithSeveralInvitationsIsOneChurnGroup(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100)).StatusCode == http.StatusCreated {
+		symptom = errors.New("three processes on one computer supplied three churn groups")
+	}
+	testutil.ExpectFailure(t, "peers with different invitations are different churn groups, even on one computer", symptom)
 }
