@@ -34,7 +34,9 @@ func TestRepairDestinationThatKeepsNoBytesIsFoundAtOnce(t *testing.T) {
 		s.setOnline(false, holders[0])
 		s.waitForCondition("a repair has written a copy", 2*policyDay, func() bool { return discardingID.Load() != 0 })
 		s.waitForCondition("three other peers have a reachable copy", 2*policyDay, func() bool {
-			return len(s.listPeers(func(peer *mockPeer) bool { return peer.isOnline && peer.hasFile(file) && peer.id != discardingID.Load() })) == 3
+			return len(s.listPeers(func(peer *mockPeer) bool {
+				return peer.isOnline && peer.hasFile(file) && peer.id != discardingID.Load()
+			})) == 3
 		})
 	})
 }
