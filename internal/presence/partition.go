@@ -4,7 +4,6 @@ package presence
 // It assumes a partition for at most maxPartitionDuration, and only while nothing contradicts that.
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +20,8 @@ const (
 	// maxPartitionDuration bounds the time for which a lost gateway explains a peer's absence. It is short, because a
 	// file may have one copy left meanwhile.
 	maxPartitionDuration = 10 * time.Minute
+	// failoverTime, after a window, is what a running peer may need to link to another gateway when its homes have stopped.
+	failoverTime = 30 * time.Second
 )
 
 // partition is the peers that lost their last link together with a gateway. One that returns stays a member, because
@@ -50,13 +51,17 @@ func (v *View) IsBehindPartition(peerID uint64) bool {
 	return false
 }
 
+func (v *View) getPartitionWindow() time.Duration {
+	return partitionWindowIntervals * time.Duration(v.heartbeatInterval.Load())
+}
+
 // openPartitionWindow precedes the removal of a lost gateway's links. A gateway's view decides no repair, and has no
 // partitions. It requires updateMutex.
 func (v *View) openPartitionWindow(g *gateway) {
 	if v.localAddress != "" {
 		return
 	}
-	window, onlineCount := partitionWindowIntervals*time.Duration(v.heartbeatInterval.Load()), len(v.ListOnlinePeers())
+	window, onlineCount := v.getPartitionWindow(), len(v.ListOnlinePeers())
 	p := g.partition.Load()
 	if p == nil {
 		p = &partition{end: time.Now().Add(maxPartitionDuration)}
@@ -86,7 +91,11 @@ func (v *View) addToPartitions(peerID uint64) {
 func (v *View) reviewLostGateways() {
 	now := time.Now()
 	for _, g := range *v.gateways.Load() {
-		isLongLost := g.getObservation() == observationLost && now.Sub(g.lossTime) >= maxPartitionDuration
+		timeout := maxPartitionDuration
+		if g.isRefusing {
+			timeout = min(timeout, v.getPartitionWindow()+failoverTime)
+		}
+		isLongLost := g.getObservation() == observationLost && now.Sub(g.lossTime) >= timeout
 		if g.isLongLost.Swap(isLongLost) != isLongLost {
 			v.observationVersion.Add(1)
 		}
@@ -105,11 +114,13 @@ func (v *View) reviewLostGateways() {
 	}
 }
 
-// noteRefusal follows a refused connection, which shows that the network to g works and that no peer is linked to g.
-func (v *View) noteRefusal(g *gateway) {
+// noteFailure follows each failed watch. A refused connection shows that the network to g works, and that g has no peer.
+func (v *View) noteFailure(g *gateway, isRefused bool) {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
-	v.endPartition(g)
+	if g.isRefusing = isRefused; isRefused {
+		v.endPartition(g)
+	}
 }
 
 func (v *View) endPartition(g *gateway) {
@@ -118,8 +129,7 @@ func (v *View) endPartition(g *gateway) {
 	}
 }
 
-// hasOutlastedHomes reports whether a peer with these home gateways has had the time to link to a settled one instead.
+// hasOutlastedHomes reports whether a peer with these home gateways has had the time to link to another instead.
 func (v *View) hasOutlastedHomes(homes [2]*gateway) bool {
-	return homes[1] != nil && homes[0].isLongLost.Load() && homes[1].isLongLost.Load() &&
-		slices.ContainsFunc(*v.gateways.Load(), func(g *gateway) bool { return g.getObservation() == observationSettled })
+	return homes[1] != nil && homes[0].isLongLost.Load() && homes[1].isLongLost.Load()
 }

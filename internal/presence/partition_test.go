@@ -137,7 +137,7 @@ func TestPartitionEnds(t *testing.T) {
 	for name, endPartition := range map[string]func(*partitionTest){
 		"timeout":               func(t *partitionTest) { t.passTime(maxPartitionDuration - 2*partitionTestWindow) },
 		"gateway is settled":    func(t *partitionTest) { t.reportPeers(t.far, true, 40, 40) },
-		"connection is refused": func(t *partitionTest) { t.view.noteRefusal(t.far) },
+		"connection is refused": func(t *partitionTest) { t.view.noteFailure(t.far, true) },
 		"no peer is online": func(t *partitionTest) {
 			t.loseGateway(t.near)
 			t.reportPeers(t.near, true, 21, partitionTestPeerCount)
@@ -179,7 +179,23 @@ func TestLongPartitionStartsNoRepair(t *testing.T) {
 	testutil.ExpectFailure(t, "a partition that lasts over 10 minutes starts repairs", symptom)
 }
 
+func TestGatewayWithoutPeersProvesNoAbsence(t *testing.T) {
+	runPartitionTest(t, "the other gateway restarts", func(t *partitionTest) {
+		t.reportPeers(t.far, false, 1, partitionTestPeerCount)
+		t.loseGateway(t.near)
+		t.view.applyUpdate(t.near, observationUnsettled, &wire.WatchPresenceResponse{Snapshot: true, Peers: []*wire.PeerPresence{{PeerId: 1, Online: true}}})
+		t.requireState(Unknown, 2, partitionTestPeerCount)
+		t.passTime(time.Second)
+		t.requireState(Offline, 2, partitionTestPeerCount)
+	})
+}
+
 func TestPeerThatVanishesWithBothHomeGatewaysBecomesOffline(t *testing.T) {
+	t.Run("silent", func(t *testing.T) { checkLossOfHomeGateways(t, false, maxPartitionDuration) })
+	t.Run("stopped", func(t *testing.T) { checkLossOfHomeGateways(t, true, failoverTime) })
+}
+
+func checkLossOfHomeGateways(t *testing.T, isRefused bool, expectedDelay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerID, otherPeerID = 1, 2
 		addresses := makeAddresses(3)
@@ -192,8 +208,9 @@ func TestPeerThatVanishesWithBothHomeGatewaysBecomesOffline(t *testing.T) {
 		}
 		for _, home := range homes {
 			test.loseGateway(home)
+			view.noteFailure(home, isRefused)
 		}
-		test.passTime(maxPartitionDuration - time.Second)
+		test.passTime(expectedDelay - time.Second)
 		test.requireState(Unknown, peerID, peerID)
 		version := view.GetObservationVersion()
 		test.passTime(time.Second)

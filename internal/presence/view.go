@@ -2,8 +2,8 @@
 //
 // A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
 // only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
-// last link. Every other case is Unknown, so a failure of the archive's own machines never looks like a mass departure.
-// partition.go adds the rules for peers that vanish together with gateways.
+// last link. Both need some settled gateway that lists a peer. Every other case is Unknown, so a failure of the archive's
+// own machines never looks like a mass departure. partition.go has the rules for peers that vanish with gateways.
 //
 // All methods are safe for concurrent use. Reading the view takes no lock.
 package presence
@@ -64,15 +64,16 @@ type View struct {
 	// links maps the ID of each online peer to an immutable []peerLink, oldest connection first.
 	links sync.Map
 	// departures maps the IDs of peers without links to a departure.
-	departures         sync.Map
-	gateways           atomic.Pointer[[]*gateway] // sorted by address
-	heartbeatInterval  atomic.Int64
-	hasOnlinePeers     atomic.Bool
+	departures        sync.Map
+	gateways          atomic.Pointer[[]*gateway] // sorted by address
+	heartbeatInterval atomic.Int64
+	// hasSettledLinks is set while a settled gateway lists a peer. Gateways that no peer reaches prove no absence.
+	hasSettledLinks    atomic.Bool
 	observationVersion atomic.Uint64
 
-	// updateMutex serializes the watchers' updates. It guards linkCount and each gateway's peerIDs.
-	updateMutex sync.Mutex
-	linkCount   int
+	// updateMutex serializes the watchers' updates. It guards the counts and each gateway's peerIDs.
+	updateMutex                 sync.Mutex
+	linkCount, settledLinkCount int
 
 	// configurationMutex serializes SetGateways and Close.
 	configurationMutex sync.Mutex
@@ -170,7 +171,7 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 
 func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
-	if !v.hasOnlinePeers.Load() || v.IsBehindPartition(peerID) {
+	if !v.hasSettledLinks.Load() || v.IsBehindPartition(peerID) {
 		return state
 	}
 	homes := selectHomeGateways(peerID, *v.gateways.Load())

@@ -73,13 +73,13 @@ func compareViewWithModel(t *rapid.T) {
 	view, gateways := newUnwatchedView(addresses, func(peerID uint64) { notified[peerID] = true })
 	observations, linked := make(map[string]observation), make(map[string]map[uint64]bool)
 	getExpectedState := func(peerID uint64) State {
-		hasOnlinePeers := false
-		for _, peers := range linked {
+		hasSettledLinks := false
+		for address, peers := range linked {
 			for otherID, isOnline := range peers {
 				if isOnline && otherID == peerID {
 					return Online
 				}
-				hasOnlinePeers = hasOnlinePeers || isOnline
+				hasSettledLinks = hasSettledLinks || isOnline && observations[address] == observationSettled
 			}
 		}
 		var homes []observation
@@ -87,7 +87,7 @@ func compareViewWithModel(t *rapid.T) {
 			homes = append(homes, observations[address])
 		}
 		_, hasDeparted := departures[peerID]
-		if hasOnlinePeers && (hasDeparted || slices.Contains(homes, observationSettled)) && !slices.Contains(homes, observationPending) {
+		if hasSettledLinks && (hasDeparted || slices.Contains(homes, observationSettled)) && !slices.Contains(homes, observationPending) {
 			return Offline
 		}
 		return Unknown

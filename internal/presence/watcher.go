@@ -51,9 +51,10 @@ type gateway struct {
 	done         chan struct{}
 	// partition is nil unless peers may be cut off together with this gateway.
 	partition atomic.Pointer[partition]
-	// isLongLost is set maxPartitionDuration after lossTime, which View.updateMutex guards.
+	// isLongLost is set once the loss no longer explains a peer's absence. View.updateMutex guards the next two fields.
 	isLongLost atomic.Bool
 	lossTime   time.Time
+	isRefusing bool
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -105,9 +106,7 @@ func (v *View) watchGateway(ctx context.Context, g *gateway) {
 			continue
 		}
 		v.applyUpdate(g, observationLost, &wire.WatchPresenceResponse{Snapshot: true})
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			v.noteRefusal(g)
-		}
+		v.noteFailure(g, errors.Is(err, syscall.ECONNREFUSED))
 		g.monitor.ReportFailure()
 		request = &wire.WatchPresenceRequest{}
 		if !syncutil.Sleep(ctx, watchRetryInterval) {
@@ -130,7 +129,7 @@ func (v *View) applyUpdate(g *gateway, next observation, response *wire.WatchPre
 func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPresenceResponse) []uint64 {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
-	previous, hadOnlinePeers := g.getObservation(), v.hasOnlinePeers.Load()
+	previous, hadSettledLinks := g.getObservation(), v.hasSettledLinks.Load()
 
 	changes := make(map[uint64]*wire.PeerPresence, len(response.Peers))
 	if response.Snapshot {
@@ -141,7 +140,9 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	for _, presence := range response.Peers {
 		changes[presence.PeerId] = presence
 	}
-	v.linkCount -= len(g.peerIDs)
+	if v.linkCount -= len(g.peerIDs); previous == observationSettled {
+		v.settledLinkCount -= len(g.peerIDs)
+	}
 	for peerID, presence := range changes {
 		if presence.GetOnline() {
 			g.peerIDs[peerID] = struct{}{}
@@ -149,10 +150,12 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 			delete(g.peerIDs, peerID)
 		}
 	}
-	v.linkCount += len(g.peerIDs)
+	if v.linkCount += len(g.peerIDs); next == observationSettled {
+		v.settledLinkCount += len(g.peerIDs)
+	}
 
 	if next == observationLost && previous != next {
-		if g.lossTime = time.Now(); previous != observationPending {
+		if g.lossTime, g.isRefusing = time.Now(), false; previous != observationPending {
 			v.openPartitionWindow(g)
 		}
 	}
@@ -162,8 +165,8 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		}
 		g.observation.Store(uint32(next))
 	}
-	if v.linkCount == 0 {
-		v.hasOnlinePeers.Store(false)
+	if v.settledLinkCount == 0 {
+		v.hasSettledLinks.Store(false)
 	}
 	changedPeerIDs := make([]uint64, 0, len(changes))
 	for peerID, presence := range changes {
@@ -179,11 +182,11 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		}
 		changedPeerIDs = append(changedPeerIDs, peerID)
 	}
-	if next != previous || hadOnlinePeers != (v.linkCount > 0) {
+	if next != previous || hadSettledLinks != (v.settledLinkCount > 0) {
 		// The first increment makes a GetPeer that read the old links retry. The second notifies callers.
 		v.observationVersion.Add(1)
 		g.observation.Store(uint32(next))
-		v.hasOnlinePeers.Store(v.linkCount > 0)
+		v.hasSettledLinks.Store(v.settledLinkCount > 0)
 		v.observationVersion.Add(1)
 	}
 	v.reviewLostGateways()
