@@ -50,13 +50,13 @@ func (p cleanupPlan) isEmpty() bool {
 
 func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 	volume := state.volume
-	isTransferring := state.work != nil && state.work.transfer.isRunning()
 	hasTooManyHolders := len(volume.Holders)-volume.CountUnexpired() > maxExpiredHolders
 	plan.excess = state.excess
 	plan.canPurge = m.isUpgraded && !state.isPurged && (volume.IsUnused() || !volume.ListPurgeable().IsEmpty())
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		peer := m.peers[holder.PeerID]
+		isTransferring := state.work != nil && state.work.transfer.isRunning() || state.getOverdueDestination() == holder.PeerID
 		switch {
 		case holder.State == catalog.HolderStaged:
 			if !isTransferring {

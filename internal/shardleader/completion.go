@@ -48,7 +48,7 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 	due, age := work.owed.Intersect(owed), time.Since(work.owedTime)
 	urgent := due.Intersect(state.reachable.listBelow(int(m.Settings.Floor)))
 	hasWaited := age >= completionDelay+min(time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second, wire.UploadRenewInterval)
-	if !work.completion.isReady() || work.transfer.isRunning() || age < completionDelay || !hasWaited && urgent.IsEmpty() || m.isAtTaskLimit(taskCompletion) {
+	if !work.completion.isReady() || work.transfer.isRunning() || work.delivery != nil || age < completionDelay || !hasWaited && urgent.IsEmpty() || m.isAtTaskLimit(taskCompletion) {
 		return
 	}
 	candidates := []seqset.Set{urgent}

@@ -23,6 +23,8 @@ const (
 	// transientRefusalCount.
 	transientRefusalCount      = 8
 	maxDestinationRetryDoubles = 7
+	// maxDeliveryTime is how long a completion, a release or a reconstruction may postpone a repair of its volume.
+	maxDeliveryTime = time.Minute
 )
 
 // destinationFailure describes the transfers of one volume to one peer since the last that succeeded.
@@ -90,20 +92,56 @@ func (s *volumeState) findDestinationError() error {
 	return nil
 }
 
-// startTransfer runs a task that writes job. A volume has one transfer at a time, and cleanup fences a staged holder
-// unless work.transfer is running. The task's failures delay only slot, and not the volume's repair.
+// delivery is a running transfer other than a repair.
+type delivery struct {
+	destinationID uint64
+	startTime     time.Time
+	// isOverdue is set after maxDeliveryTime. The delivery then no longer occupies work.transfer.
+	isOverdue bool
+}
+
+// getOverdueDestination returns the destination of the volume's overdue delivery, or 0.
+func (s *volumeState) getOverdueDestination() uint64 {
+	if s.work == nil || s.work.delivery == nil || !s.work.delivery.isOverdue {
+		return 0
+	}
+	return s.work.delivery.destinationID
+}
+
+// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime.
+func (m *maintenance) noteOverdueDelivery(state *volumeState) {
+	if running := state.work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
+		running.isOverdue, state.work.transfer.cancel = true, nil
+		m.dirty[state] = struct{}{}
+	}
+}
+
+// startTransfer runs a task that writes job. A volume has one transfer at a time, apart from a repair beside an overdue
+// delivery. Cleanup fences a staged holder unless a transfer may be writing to it. The task's failures delay only slot,
+// and not the volume's repair.
 func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *volumeState, slot *taskSlot, job *copyJob,
 	task func(context.Context) error, finish func(error),
 ) bool {
 	work, start := m.getWork(state), time.Now()
-	isStarted := !work.transfer.isRunning() && !m.mayBeDropped(state, job) && m.startTask(ctx, kind, slot, task, func(err error) {
-		work.transfer.cancel = nil
+	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
+		return false
+	}
+	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
+	isStarted := !m.mayBeDropped(state, job) && m.startTask(ctx, kind, slot, task, func(err error) {
+		if !started.isOverdue {
+			work.transfer.cancel = nil
+		}
+		if work.delivery == started {
+			work.delivery = nil
+		}
 		if m.finishTransfer(state, slot, job, time.Since(start), err); finish != nil {
 			finish(err)
 		}
 	})
 	if isStarted {
-		work.transfer.cancel = slot.cancel
+		if work.transfer.cancel = slot.cancel; kind != taskRepair {
+			work.delivery = started
+		}
 	}
 	return isStarted
 }

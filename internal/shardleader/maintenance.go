@@ -60,7 +60,8 @@ type volumeWork struct {
 	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
 	waitUntil time.Duration
 	// repair is the running repair, or nil.
-	repair *copyJob
+	repair   *copyJob
+	delivery *delivery
 	// owed is the generations that were owed to some holder at owedTime.
 	owed     seqset.Set
 	owedTime time.Time
@@ -253,10 +254,13 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	state.excess = m.listExcess(volume)
 	m.totals.add(state, 1)
 
-	// An initial copy that is on its way to an online holder makes repair unnecessary.
+	// An initial copy that is on its way to an online holder makes repair unnecessary, unless it is slow or waits for a slow one.
 	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
 		if !m.getAssessedClass(holder).includes(classExpected) {
 			return ""
+		}
+		if state.getOverdueDestination() != 0 {
+			return volume.ListCopies(holder)
 		}
 		return volume.ListCopies(holder).Union(state.listArrivingFiles(holder))
 	})
@@ -312,6 +316,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			return
 		}
 		state := m.unscanned[0]
+		m.noteOverdueDelivery(state)
 		work, cleanup := state.work, m.planCleanup(state)
 		isIdle := cleanup.isEmpty()
 		m.startCleanup(ctx, state, cleanup)
@@ -329,7 +334,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			m.startDistrustedEviction(ctx, state)
 		}
 		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
-			!work.transfer.isRunning() && !work.completion.isRunning() {
+			!work.transfer.isRunning() && work.delivery == nil && !work.completion.isRunning() {
 			maps.DeleteFunc(state.failedDestinations, func(_ uint64, failure destinationFailure) bool {
 				return failure.isPersistent() && time.Since(failure.retryTime) > destinationRetryDelay<<maxDestinationRetryDoubles
 			})

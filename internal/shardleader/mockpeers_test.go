@@ -120,6 +120,8 @@ type mockPeer struct {
 	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
 	uplink      int64
 	hidesUplink bool
+	// downlink, if not 0, is the bytes per second at which the peer is a destination.
+	downlink int64
 	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and obeys orders.
 	hidesCopies bool
 	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
@@ -197,6 +199,8 @@ type mockNetwork struct {
 	onDrop func(peer *mockPeer, volumeID uint64)
 	// onRemove is called with the mutex held before files are removed. Its error fails the order.
 	onRemove func(peer *mockPeer) error
+	// onBatch is called with the mutex held when a gateway begins to copy files.
+	onBatch func(*wire.CopyFilesRequest)
 	// onCopy is called with the mutex held after a disk has gained a copy.
 	onCopy func(peer *mockPeer, file *simulatedFile)
 }
@@ -553,6 +557,9 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
 	if request.DestinationPeerId != 0 {
 		n.withLock(func() {
+			if n.onBatch != nil {
+				n.onBatch(request)
+			}
 			for _, file := range request.Files {
 				n.observer.observeReservation(request.DestinationPeerId, generationKey{request.VolumeId, file.Generation}, request.Placement)
 			}
@@ -564,6 +571,9 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 	duration := mockBatchTime
 	n.withLock(func() {
 		for _, file := range request.Files {
+			if destinationID := request.DestinationPeerId; destinationID != 0 && n.peers[destinationID-1].downlink > 0 {
+				duration += time.Duration(file.SealedSize) * time.Second / time.Duration(n.peers[destinationID-1].downlink)
+			}
 			if uplink := n.peers[request.SourcePeerIds[0]-1].uplink; uplink > 0 && !request.SamplesChunk {
 				duration += time.Duration(file.SealedSize) * time.Second / time.Duration(uplink)
 			} else if uplink > 0 {

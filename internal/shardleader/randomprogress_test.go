@@ -27,17 +27,23 @@ type progressRun struct {
 	*faultRun
 	// restoreTrust is keyed by the IDs of the distrusted peers.
 	restoreTrust map[uint64]func()
+	// hasFurtherFaults adds the actions of listFurtherFaults.
+	hasFurtherFaults bool
 }
 
 func TestRandomFaultsEndWithEveryReadableFileAtFloor(t *testing.T) {
-	first, end := 0, *faultSeedCount/4
+	runProgressSeeds(t, *faultSeedCount/4, false)
+}
+
+func runProgressSeeds(t *testing.T, seedCount int, hasFurtherFaults bool) {
+	first, end := 0, seedCount
 	if *faultSeed >= 0 {
 		first, end = *faultSeed, *faultSeed+1
 	}
 	for seed := first; seed < end; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
-				(&progressRun{r, map[uint64]func(){}}).runSchedule()
+				(&progressRun{r, map[uint64]func(){}, hasFurtherFaults}).runSchedule()
 				if found := r.oracle.firstViolation; found != nil {
 					t.Errorf("%+v, -seed %d: %s\n%s", r.cluster, seed, found.message, strings.Join(r.oracle.events, "\n"))
 				}
@@ -57,6 +63,9 @@ func (r *progressRun) runSchedule() {
 		slices.Repeat([]func(*rand.Rand){r.startDelete, r.disconnectRandomPeer, r.connectDuePeers, r.markCopy}, 2),
 		[]func(*rand.Rand){r.disconnectHolders, r.damageDisk, r.changeLeader, r.changeSpace, r.changeUplink, r.changeTrust, r.changeRelease},
 	)
+	if r.hasFurtherFaults {
+		actions = append(actions, r.listFurtherFaults()...)
+	}
 	for step := uint64(1); step <= progressStepCount && !r.hasViolation(); step++ {
 		random := rand.New(rand.NewPCG(r.seed, step))
 		time.Sleep(drawDuration(random, pickRandom(random, []time.Duration{100 * time.Millisecond, policyHour, 2 * policyHour})))
@@ -67,6 +76,9 @@ func (r *progressRun) runSchedule() {
 	r.editPeers(func(peer *mockPeer) { peer.inventoryVersion++ }, r.ListOnlinePeers()...)
 	if !r.hasViolation() {
 		time.Sleep(progressTimeout)
+	}
+	if r.hasFurtherFaults {
+		r.waitForProgress()
 	}
 	for _, file := range r.oracle.contents {
 		r.checkProgress(file)
@@ -95,7 +107,7 @@ func (r *progressRun) changeUplink(random *rand.Rand) {
 	rate := pickRandom(random, []int64{0, minServingRate - 1})
 	r.editFaultyPeer(random, fmt.Sprint("has an uplink of ", rate), func(peer *mockPeer) {
 		peer.spec = proto.CloneOf(peer.spec)
-		peer.spec.UplinkBytesPerSecond, peer.uplink = rate, rate
+		peer.spec.UplinkBytesPerSecond, peer.uplink, peer.hidesUplink = rate, rate, false
 	})
 }
 
@@ -135,32 +147,41 @@ func (r *progressRun) markCopy(random *rand.Rand) {
 func (r *progressRun) checkProgress(file *content) {
 	r.logSlots(file)
 	r.withLock(func() {
-		if file.state != contentPresent {
-			return
-		}
-		stored := &simulatedFile{volumeID: file.location.volumeID, generation: file.location.generation}
-		var readableCount, usefulCount, slowCount, suitableCount int
-		for _, peer := range r.peers {
-			if !peer.isOnline {
-				continue
-			}
-			isSlow, isDistrusted := peer.spec.UplinkBytesPerSecond > 0, r.restoreTrust[peer.id] != nil
-			hasCopy := peer.listGenerations(stored.volumeID).Contains(stored.generation)
-			if peer.hasFile(stored) {
-				readableCount++
-			}
-			switch {
-			case isDistrusted:
-			case isSlow && hasCopy:
-				slowCount++
-			case hasCopy:
-				usefulCount++
-			case !isSlow && !peer.isFull && peer.onReleasePoll == nil:
-				suitableCount++
-			}
-		}
-		if expected := min(int(r.settings.Floor), r.oracle.copyLimit-slowCount, usefulCount+suitableCount); readableCount > 0 && usefulCount < expected {
+		if usefulCount, expected := r.countUsefulCopies(file); usefulCount < expected {
 			r.oracle.reportViolation(ruleConvergence, file, "has %d useful copies; expected %d", usefulCount, expected)
 		}
 	})
+}
+
+// countUsefulCopies requires the mutex.
+func (r *progressRun) countUsefulCopies(file *content) (usefulCount, expected int) {
+	if file.state != contentPresent {
+		return 0, 0
+	}
+	stored := &simulatedFile{volumeID: file.location.volumeID, generation: file.location.generation}
+	var readableCount, slowCount, suitableCount int
+	for _, peer := range r.peers {
+		if !peer.isOnline {
+			continue
+		}
+		isSlow, isDistrusted := peer.spec.UplinkBytesPerSecond > 0, r.restoreTrust[peer.id] != nil
+		hasCopy := peer.listGenerations(stored.volumeID).Contains(stored.generation)
+		if peer.hasFile(stored) {
+			readableCount++
+		}
+		switch {
+		case isDistrusted:
+		// A peer that hides its slow uplink still delivers a small file in time.
+		case hasCopy && (isSlow || peer.hidesUplink && file.size == volumeFileSize):
+			slowCount++
+		case hasCopy:
+			usefulCount++
+		case !isSlow && !peer.hidesUplink && !peer.isFull && !peer.refusesWrites && peer.onReleasePoll == nil:
+			suitableCount++
+		}
+	}
+	if readableCount == 0 {
+		return 0, 0
+	}
+	return usefulCount, min(int(r.settings.Floor), r.oracle.copyLimit-slowCount, usefulCount+suitableCount)
 }

@@ -63,7 +63,7 @@ func (r *reconstruction) update(files seqset.Set, sourcePeerIDs []uint64) {
 // sources' intact chunks. The files are read once beforehand, so that those that are lost take no slot.
 func (m *maintenance) startReconstruction(ctx context.Context, state *volumeState) {
 	progress := &state.work.reconstruction
-	if !progress.task.isReady() || state.work.transfer.isRunning() || time.Now().Before(progress.retryTime) {
+	if !progress.task.isReady() || state.work.transfer.isRunning() || state.work.delivery != nil || time.Now().Before(progress.retryTime) {
 		return
 	}
 	progress.retryTime = time.Now().Add(minReconstructionDelay)

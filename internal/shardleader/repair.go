@@ -169,7 +169,9 @@ func (m *maintenance) describeFile(state *volumeState, generation uint64) policy
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		if state.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(generation) {
+		// The copies that are owed during an overdue delivery may all be on slow links.
+		isOverdue := state.getOverdueDestination() != 0 && (state.getOverdueDestination() == holder.PeerID || holder.Owed.Contains(generation))
+		if isOverdue || state.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}

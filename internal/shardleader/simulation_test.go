@@ -73,14 +73,15 @@ func (g *memoryGroup) View(visit func(pebble.Reader) error) error {
 type simulation struct {
 	termCount int
 	*mockNetwork
-	t          *testing.T
-	db         *pebble.DB
-	settings   *wire.Settings
-	group      *memoryGroup
-	roster     *roster.Roster
-	leader     atomic.Pointer[Leader]
-	stopLeader func()
-	fileCount  uint64
+	t                      *testing.T
+	db                     *pebble.DB
+	settings               *wire.Settings
+	group                  *memoryGroup
+	roster                 *roster.Roster
+	leader                 atomic.Pointer[Leader]
+	stopLeader, stopRoster func()
+	clock                  *wire.Clock
+	fileCount              uint64
 	// configureTerm, if not nil, edits the configuration of each new leader. term ends when that leader is stopped.
 	configureTerm func(term context.Context, config *Config)
 }
@@ -123,11 +124,8 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 				spec: &wire.PeerSpec{TimeZoneMinutes: proto.Int32(int32(group*180 - 600)), Network: fmt.Sprint("network", group)},
 			})
 		}
-		clock := &wire.Clock{RealMs: time.Now().UnixMilli(), Scale: float64(time.Hour / policyHour)}
-		root := catalog.RootState{Directory: &wire.Directory{Settings: s.settings}, Meta: &catalogpb.RootMeta{}}
-		s.roster, err = roster.Load(roster.History{Reader: db, Root: root}, func() *wire.Clock { return clock }, s.mockNetwork)
-		s.require(err)
-		go s.roster.Run(t.Context(), s.changedPeers)
+		s.clock = &wire.Clock{RealMs: time.Now().UnixMilli(), Scale: float64(time.Hour / policyHour)}
+		s.startRoster()
 		s.createShard()
 		s.startLeader()
 		defer func() { s.stopLeader() }()
@@ -140,6 +138,17 @@ func (s *simulation) require(err error) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+}
+
+// startRoster starts one without history.
+func (s *simulation) startRoster() {
+	root := catalog.RootState{Directory: &wire.Directory{Settings: s.settings}, Meta: &catalogpb.RootMeta{}}
+	loaded, err := roster.Load(roster.History{Reader: s.db, Root: root}, func() *wire.Clock { return s.clock }, s.mockNetwork)
+	s.require(err)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	stopped := make(chan struct{})
+	go func() { defer close(stopped); loaded.Run(ctx, s.changedPeers) }()
+	s.roster, s.stopRoster = loaded, func() { cancel(); <-stopped }
 }
 
 func (s *simulation) createShard() {

@@ -1,0 +1,63 @@
+package shardleader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// largeFileSize needs 13 minutes at slowDownlink, which is within the timeout of its batch.
+const (
+	largeFileSize = 8 << 20
+	slowDownlink  = 10 << 10
+)
+
+func TestSlowDeliveryOfOwedCopyDoesNotBlockRepair(t *testing.T) {
+	for owedCount := 1; owedCount <= 2; owedCount++ {
+		t.Run(fmt.Sprint(owedCount, " owed copies"), func(t *testing.T) {
+			runSimulation(t, layout{12, 12, uint32(3 + owedCount), 4}, func(s *simulation) {
+				file, err := s.storeFile(nil, largeFileSize, 3)
+				s.require(err)
+				s.require(s.commitFile(file))
+				holders := s.listDiskCopies(file)
+				owed := slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })
+				s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
+				time.Sleep(20 * time.Second)
+				s.setOnline(false, holders[1:]...)
+				time.Sleep(3 * time.Minute)
+				s.requireReadable(3, file)
+				s.setOnline(true, holders...)
+				time.Sleep(time.Duration(owedCount) * 15 * time.Minute)
+				s.requireReadable(5+owedCount, file)
+			})
+		})
+	}
+}
+
+func TestRepairToSlowDownlinkDoesNotBlockAnother(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{12, 12, 3, 4}, func(s *simulation) {
+		file := s.uploadFiles(1, largeFileSize)[0]
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) {
+				s.peers[request.DestinationPeerId-1].downlink, s.onBatch = slowDownlink, nil
+			}
+		})
+		s.setOnline(false, s.listDiskCopies(file)[1:]...)
+		time.Sleep(3 * time.Minute)
+		if len(s.listReadableCopies(file)) == 1 {
+			symptom = errors.New("the file has one copy after 3 minutes, beside eight idle peers")
+		}
+		time.Sleep(15 * time.Minute)
+		if copies := s.listReadableCopies(file); len(copies) != 3 {
+			s.t.Fatalf("the file is readable on %v; expected exactly floor copies", copies)
+		}
+	})
+	testutil.ExpectFailure(t, "a repair to a slow downlink delays the next repair of its volume", symptom)
+}

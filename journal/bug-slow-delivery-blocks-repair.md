@@ -1,0 +1,16 @@
+# An owed copy to a slow downlink kept a file at one copy
+
+**Found by** a model tester, with one peer at 1 Mbit/s.
+
+**Symptom.** Six of seven holders left while the leader sent that peer its owed copy of a 60 MiB file. No repair began for the 90 s of the test, beside four idle peers.
+
+**Cause.** A volume had one transfer at a time, and an owed copy postponed a repair however long it took.
+
+**Fix.** A completion, release or reconstruction that has run for a minute no longer blocks a repair of its volume. Owed copies then stop counting, and their holders are not the repair's
+destination. The slow transfer goes on, because cancelling it would discard a large file's progress.
+
+**Still open.** A repair that is itself slow delays the next one. The leader does not know whether the source or the destination is the cause. It is usually the source, and a second transfer would then double the time for which the file has one copy.
+
+**Tests.** `TestSlowDeliveryOfOwedCopyDoesNotBlockRepair`. `TestRepairToSlowDownlinkDoesNotBlockAnother` is an expected failure.
+
+**Cost.** A file below `floor` can be repaired although an owed copy would have arrived later. Both transfers may share one source.
