@@ -67,7 +67,7 @@ func (t *testbed) useSnapshots(nodes []string, use func(snapshots map[string]str
 // applyFault injects a fault, calls duringFault, heals the fault and records it. It heals even when ctx ends.
 func (t *testbed) applyFault(ctx context.Context, planned injection, snapshots map[string]string, duringFault func() error) error {
 	fault := planned.Fault
-	fault.Start = getTime()
+	fault.Start, fault.IsSampled = getTime(), fault.Kind == faultPowerLoss
 	heals, err := t.injectFault(planned, snapshots)
 	if err == nil {
 		syncutil.Sleep(ctx, signalDelay)
@@ -147,17 +147,27 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 		return disk.thaw, disk.freeze()
 	case faultFullDisk:
 		return func() error { return t.healWriteErrors(name, disk.removeFiller()) }, disk.fill()
+	case faultFullPeer:
+		return t.fillPeer(name, planned.random)
+	case faultReadErrors:
+		return t.failReads(name, planned.random)
 	case faultWriteErrors:
 		restore, err := failWrites(t.findProcess(name))
 		return func() error { restore(); return t.healWriteErrors(name, nil) }, err
 	case faultPowerLoss:
 		// The process stays paused until the power returns, so that its connections are not closed.
 		unlock := t.lockDisk(name)
+		takeSample := func() error {
+			if !t.isPeer(name) {
+				return nil
+			}
+			return t.samplers[name].takeSampleLocked()
+		}
 		restorePower := func() error {
 			defer unlock()
-			return errors.Join(t.KillNode(name), disk.unmount(), disk.mount())
+			return errors.Join(t.KillNode(name), disk.unmount(), disk.mount(), takeSample())
 		}
-		if err := disk.cutPower(); err != nil {
+		if err := runSteps(takeSample, disk.cutPower); err != nil {
 			unlock()
 			return nil, err
 		}

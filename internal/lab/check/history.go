@@ -83,6 +83,8 @@ type Operation struct {
 	Mismatch string
 	// Message is the error of a failed request.
 	Message string
+	// SettledAt is the end of a successful attempt with the same idempotency key, or zero. Start is that of the first attempt.
+	SettledAt Time
 }
 
 // Sample is one inspection of a peer's disk, as a change in its intact copies since the previous one.
@@ -111,6 +113,8 @@ type Fault struct {
 	Start, End Time
 	// The fault was certainly in effect from Injected to Healing, if they are set.
 	Injected, Healing Time
+	// IsSampled marks a power loss whose disks were sampled just before and after it, while their nodes could not run.
+	IsSampled bool
 }
 
 // Rollback is a restore, or a return of old disks, after which the catalog may lack the changes since Snapshot.

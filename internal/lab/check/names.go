@@ -30,6 +30,8 @@ type NameOperation struct {
 	IsAudit bool
 	// IsMultipart marks a put that is the completion of a multipart upload.
 	IsMultipart bool
+	// SettledAt is as in Operation.
+	SettledAt Time
 }
 
 func (o NameOperation) isRead() bool { return o.Method >= MethodGet }

@@ -23,13 +23,21 @@ var (
 // TestShortRun must pass on a loaded machine, so it has a long recovery time. Peers expire in its configuration.
 func TestShortRun(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs a cluster for about 25 s")
+		t.Skip("runs a cluster for about a minute")
 	}
 	options := NewDefaultOptions()
 	options.FirstSeed, options.Duration, options.ReadRate, options.WriteRate = 5, 10*time.Second, 300, 40
 	options.ConfigurationIndex, options.RecoveryTime, options.ConvergenceTimeout = 0, 30*time.Second, 3*time.Minute
+	// The seed's faults depend on the list that they are drawn from. These scenarios take too long for it.
+	var names []string
+	for _, listed := range listScenarios(&options) {
+		if listed.kind != faultFullPeer && listed.target != targetAllServers {
+			names = append(names, listed.String())
+		}
+	}
+	options.Scenarios = names
 	report := runExecutable(t, options, buildExecutable(t))
-	for _, rule := range []string{RuleAcknowledgement, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
+	for _, rule := range []string{RuleAcknowledgement, RuleRepairProgress, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
 		if report.Checks[rule] == 0 {
 			t.Errorf("rule %s never applied", rule)
 		}
@@ -82,6 +90,8 @@ var raisedLimitEdits = []SourceEdit{
 	{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 }
 
+var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/changeguard/changeguard.go", `actor.IdempotencyKey == ""`, "true"}}
+
 var plantedBugs = []struct {
 	name, rule string
 	cluster    configuration
@@ -123,6 +133,11 @@ var plantedBugs = []struct {
 		{"internal/names/commit.go", "if !s.hasCatalogVersion3() {\n\t\tif err", "if true {\nif err"},
 		{"internal/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
 	}},
+	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
+	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
+	{"PeersAreNoWitnesses", RuleNotFound, smallCluster, readForgottenNames, []SourceEdit{
+		{"internal/shardleader/peerwitnesses.go", "state.isChecked, _ = w.history.checkPosition(stored.Position)", "state.isChecked = true"},
+	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
 		{"internal/names/commit.go", "s.sendUntilFinal(ctx, shard, change)", "s.sendUntilFinal(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
@@ -154,6 +169,9 @@ var plantedBugs = []struct {
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
+	{"ReadErrorIsDamage", RuleNoDeletion, smallCluster, failReadsAfterUploads, []SourceEdit{
+		{"internal/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"},
+	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
 	}},
@@ -176,6 +194,15 @@ var plantedBugs = []struct {
 	}},
 	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
+	}},
+	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyDiskOfManyFiles, []SourceEdit{
+		{"internal/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed), listed", `"", listed`},
+	}},
+	{"EmptySlotsBlockRepair", RuleRepairProgress, defaultCluster, stopHolderBesideFullPeers, []SourceEdit{
+		{"internal/shardleader/unusedslots.go", "return unused.Intersect(empty)", `return unused.Intersect("")`},
+	}},
+	{"RepairStopsBelowFloor", RuleRepairProgress, smallCluster, emptyHolderDisk, []SourceEdit{
+		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendDeleteMarks(files)", "request.Files = nil"},

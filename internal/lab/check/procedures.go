@@ -12,7 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -23,7 +26,9 @@ const (
 	// targetOfflineHolders keeps some peers stopped until a first recover has ended.
 	targetOfflineHolders = "offline-holders"
 	// targetLaggingMinority stops the coordinators outside the quorum before the snapshots, so that no disk is current.
-	targetLaggingMinority     = "lagging-minority"
+	targetLaggingMinority = "lagging-minority"
+	// targetAllServers restarts every server at once, each from its current disk or an old one.
+	targetAllServers          = "all-servers"
 	targetRevokedCredential   = "revoked-credential"
 	targetAddedCoordinator    = "added-coordinator"
 	targetReplacedCoordinator = "replaced-coordinator"
@@ -41,6 +46,8 @@ func (t *testbed) findProcedure(selected scenario) func(context.Context, *rand.R
 	case selected.kind == faultRestore,
 		selected.kind == faultOldDisk && slices.Contains([]string{targetQuorum, targetAllCoordinators, targetLaggingMinority}, selected.target):
 		return t.runRollback
+	case selected.target == targetAllServers:
+		return t.restartAllServers
 	case selected.target == targetRevokedCredential:
 		return t.restoreRevokedCredential
 	case selected.kind == faultMembership && selected.target == targetGateway:
@@ -126,9 +133,21 @@ func (t *testbed) runRollback(ctx context.Context, random *rand.Rand, selected s
 	return t.rollBackCatalog(ctx, selected, drawNodes(random, t.coordinators, len(t.coordinators)), offline, drawSleep(), drawSleep())
 }
 
+// restartAllServers gives old disks to any number of gateways and at least one coordinator. Recover follows only if
+// those are a quorum; otherwise no change may be lost.
+func (t *testbed) restartAllServers(ctx context.Context, random *rand.Rand, selected scenario) error {
+	coordinators := drawNodes(random, t.coordinators, 1+random.IntN(len(t.coordinators)))
+	oldServers := slices.Concat(coordinators, drawNodes(random, t.gateways, random.IntN(len(t.gateways)+1)))
+	drawSleep := func() func() error { return newSleepStep(ctx, drawDuration(random, 2*time.Second, maxFaultDuration)) }
+	if len(coordinators) < t.Quorum {
+		return t.restoreOldDisks(ctx, selected.target, oldServers, drawSleep())
+	}
+	return t.rollBackCatalog(ctx, selected, oldServers, nil, drawSleep(), drawSleep())
+}
+
 // rollBackCatalog makes the catalog forget what happened during beforeLoss. It calls beforeRecover while the offline peers
-// are stopped, and again after a first recover and their return. A quorum is taken from the start of coordinators.
-func (t *testbed) rollBackCatalog(ctx context.Context, selected scenario, coordinators, offline []string, beforeLoss, beforeRecover func() error) error {
+// are stopped, and again after a first recover and their return. It passes servers to restoreOldDisks.
+func (t *testbed) rollBackCatalog(ctx context.Context, selected scenario, servers, offline []string, beforeLoss, beforeRecover func() error) error {
 	rollback := Rollback{Snapshot: getTime(), Start: maxTime, End: maxTime, RecoverStart: maxTime, RecoverEnd: maxTime}
 	defer t.recorder.record(func(h *History) { h.Rollbacks = append(h.Rollbacks, rollback) })
 	startLoss := func() error { err := beforeLoss(); rollback.Start = getTime(); return err }
@@ -140,7 +159,7 @@ func (t *testbed) rollBackCatalog(ctx context.Context, selected scenario, coordi
 	}
 	waitForRecovery := newSleepStep(ctx, t.getRecoveryDelay())
 	if selected.kind == faultOldDisk {
-		replaceDisks := func() error { return t.restoreOldDisks(ctx, selected.target, coordinators, startLoss) }
+		replaceDisks := func() error { return t.restoreOldDisks(ctx, selected.target, servers, startLoss) }
 		return runSteps(replaceDisks, func() error { return t.waitForLeaders(ctx) }, endLoss, beforeRecover, runRecover, waitForRecovery)
 	}
 	path := t.getPath("catalog.backup")
@@ -172,18 +191,40 @@ func (t *testbed) restoreBackup(ctx context.Context, path string) error {
 	})
 }
 
-func (t *testbed) restoreOldDisks(ctx context.Context, target string, coordinators []string, beforeLoss func() error) error {
-	var lagging []string
+// restoreOldDisks restarts servers from the disks that they had before beforeLoss. A quorum is taken from the start of servers.
+func (t *testbed) restoreOldDisks(ctx context.Context, target string, servers []string, beforeLoss func() error) error {
+	var lagging, restarted []string
 	if target == targetLaggingMinority {
-		lagging = coordinators[len(coordinators)/2+1:]
+		lagging = servers[len(servers)/2+1:]
 	}
-	if target != targetAllCoordinators {
-		coordinators = coordinators[:len(coordinators)/2+1]
+	if target == targetAllServers {
+		restarted = slices.DeleteFunc(slices.Concat(t.coordinators, t.gateways), func(name string) bool { return slices.Contains(servers, name) })
+	} else if target != targetAllCoordinators {
+		servers = servers[:len(servers)/2+1]
 	}
 	return t.runDuringFault(ctx, Fault{Kind: faultKill, Nodes: lagging}, func() error {
-		return t.useSnapshots(coordinators, func(snapshots map[string]string) error {
+		return t.useSnapshots(servers, func(snapshots map[string]string) error {
 			return runSteps(beforeLoss, func() error {
-				return t.applyFault(ctx, injection{Fault: Fault{Kind: faultOldDisk, Nodes: coordinators}}, snapshots, newSleepStep(ctx, time.Second))
+				// A gateway becomes ready only once a quorum runs, so both faults end together.
+				var faults errgroup.Group
+				var stopped sync.WaitGroup
+				for _, fault := range []Fault{{Kind: faultOldDisk, Nodes: servers}, {Kind: faultKill, Nodes: restarted}} {
+					if len(fault.Nodes) == 0 {
+						continue
+					}
+					stopped.Add(1)
+					faults.Go(func() error {
+						markStopped := sync.OnceFunc(stopped.Done)
+						defer markStopped()
+						return t.applyFault(ctx, injection{Fault: fault}, snapshots, func() error {
+							markStopped()
+							syncutil.Sleep(ctx, time.Second)
+							stopped.Wait()
+							return ctx.Err()
+						})
+					})
+				}
+				return faults.Wait()
 			})
 		})
 	})

@@ -70,9 +70,9 @@ func (r *Report) merge(other *Report) {
 	}
 }
 
-// hasConverged reports whether the rules that read only the last audit hold.
+// hasConverged reports whether the rules that read the last audit hold.
 func (r *Report) hasConverged() bool {
-	return r.Violations[RuleConvergence]+r.Violations[RulePhantomCopy] == 0
+	return r.Violations[RuleConvergence]+r.Violations[RulePhantomCopy]+r.Violations[RuleRepairProgress] == 0
 }
 
 // Err returns an error if a rule was broken.

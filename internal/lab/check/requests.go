@@ -46,15 +46,19 @@ func (w *Workload) sendWithToken(token, method, url, byteRange string, body []by
 }
 
 func (w *Workload) sendWithContext(ctx context.Context, token, method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
+	header := http.Header{"Authorization": {"Bearer " + token}}
+	if byteRange != "" {
+		header.Set("Range", byteRange)
+	}
+	return w.sendWithHeader(ctx, header, method, url, body)
+}
+
+func (w *Workload) sendWithHeader(ctx context.Context, header http.Header, method, url string, body []byte) (*http.Response, []byte, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
 	}
-	httpRequest.Header.Set("Authorization", "Bearer "+token)
-	if byteRange != "" {
-		httpRequest.Header.Set("Range", byteRange)
-	}
-	if httpRequest.URL.Query().Has("player") {
+	if httpRequest.Header = header; httpRequest.URL.Query().Has("player") {
 		httpRequest.Header.Set("User-Agent", "libmpv")
 	}
 	response, err := w.transport.RoundTrip(httpRequest)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -44,6 +45,8 @@ type Options struct {
 	Scenarios []string
 	// UsesLoopDisks gives each node its own file system, for power loss and full and stalled disks. It needs root.
 	UsesLoopDisks bool
+	// FailsReads adds read errors on peers' disks. It needs strace, and the right to trace the peers.
+	FailsReads bool
 	// SkewsClocks needs an Executable from BuildSkewableExecutable.
 	SkewsClocks  bool
 	RecoveryTime time.Duration
@@ -76,6 +79,11 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("configuration is %d; expected at most %d", o.ConfigurationIndex, len(configurations)-1)
 	case o.UsesLoopDisks && os.Geteuid() != 0:
 		return errors.New("loop disks need root")
+	}
+	if o.FailsReads {
+		if _, err := exec.LookPath("strace"); err != nil {
+			return fmt.Errorf("read errors need strace: %w", err)
+		}
 	}
 	for _, name := range o.Scenarios {
 		single := *o
@@ -192,7 +200,11 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	if err != nil && !errors.Is(err, errCommandFailed) {
 		return nil, err
 	}
-	report, err := t.auditUntilConverged(ctx, historyDirectory, t.faultsEnd, workload.Audit)
+	// A read reports a missing copy, so it would hide what the peers' inventories failed to report.
+	report, err := t.auditUntilConverged(ctx, historyDirectory, t.faultsEnd, workload.recordListings)
+	if err == nil && report.hasConverged() {
+		report, err = t.auditUntilConverged(ctx, historyDirectory, t.faultsEnd, workload.Audit)
+	}
 	if err == nil && report.hasConverged() {
 		// An upload heals its file, so it would hide from the first audits what the cluster failed to heal by itself.
 		pending := workload.files

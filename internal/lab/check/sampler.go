@@ -65,6 +65,10 @@ func (s *Sampler) Run(ctx context.Context) error {
 func (s *Sampler) takeSample() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.takeSampleLocked()
+}
+
+func (s *Sampler) takeSampleLocked() error {
 	sample := Sample{Peer: s.name, Start: getTime(), IsFull: s.copies == nil}
 	statuses, err := peer.Inspect(s.dataDirectory)
 	if err != nil {

@@ -60,12 +60,16 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	add(faultPartition, targetPeerLink, targetGatewayLink)
 	add(faultKill, targetRejoin, targetRejoin, targetLateRejoin, targetSoleRejoin)
 	add(faultRestore, targetAllCoordinators, targetOfflineHolders)
-	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetRevokedCredential)
+	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetAllServers, targetRevokedCredential)
 	add(faultMembership, targetAddedCoordinator, targetReplacedCoordinator, targetGateway)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
 	}
 	add(faultClonedDisk, targetPeer)
+	add(faultFullPeer, targetPeers, targetMostGroups, targetBeforeDeparture)
+	if options.FailsReads {
+		add(faultReadErrors, targetPeer, targetPeers, targetPeers)
+	}
 	add(faultCacheDamage, targetAllGateways, targetAllGateways, targetAllGateways)
 	if options.UsesLoopDisks {
 		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything)

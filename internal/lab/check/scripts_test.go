@@ -333,3 +333,77 @@ func returnExpiredHolder(r *scriptedRun) {
 	r.runDuring(faultKill, r.listHolders(stored)[:1], func() { holders = r.requireCopies(stored, r.Target+1) })
 	r.runDuring(faultKill, r.listOtherPeers(holders...)[:1], func() { syncutil.Sleep(r.ctx, r.getRecoveryDelay()+reconciliationTime) })
 }
+
+// retryAtPausedGateway leaves the first attempt of each change in the socket of gateway 0 until a later write has succeeded.
+func retryAtPausedGateway(r *scriptedRun) {
+	r.sendNameRequests(MethodPut, 0)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	r.runDuring(faultPause, r.gateways[:1], func() {
+		r.waitForRecovery()
+		for keyIndex := range int64(scriptedFileCount) {
+			random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+			clients.Go(func() { r.workload.retryNameChange(random, 0, keyIndex) })
+		}
+		r.waitForRecovery()
+	})
+}
+
+func retryFileChanges(r *scriptedRun) {
+	for range scriptedFileCount {
+		r.workload.retryFileChange(r.random, 0)
+	}
+}
+
+// failReadsAfterUploads lets the errors meet peers that start, and so verify their newest copies.
+func failReadsAfterUploads(r *scriptedRun) {
+	for range 8 {
+		files := r.storeFiles(scriptedFileCount / 4)
+		planned := injection{Fault: Fault{Kind: faultReadErrors, Nodes: r.peers}, random: r.random}
+		r.checkError(r.applyFault(r.ctx, planned, nil, func() error {
+			r.sendRequests(MethodGet, uncachedGatewayIndex, files...)
+			return newSleepStep(r.ctx, 2*time.Second)()
+		}))
+	}
+}
+
+// emptyDiskOfManyFiles loses more copies than audits can find one by one.
+func emptyDiskOfManyFiles(r *scriptedRun) {
+	r.runDuring(faultEmptyDisk, r.listHolders(r.storeFiles(8 * scriptedFileCount)[0])[:1], func() {})
+}
+
+// stopHolderBesideFullPeers uploads a file that its volume's holders have no space for, and stops some that took it instead.
+func stopHolderBesideFullPeers(r *scriptedRun) {
+	small, large := r.storeFiles(1)[0], r.workload.createFileOfSize(2*remainingQuotaBytes)
+	// The first four bytes of a file ID select its shard.
+	for large.key>>32%shardCount != small.key>>32%shardCount {
+		large = r.workload.createFileOfSize(2 * remainingQuotaBytes)
+	}
+	r.runDuring(faultFullPeer, r.listHolders(small), func() {
+		r.waitForRecovery()
+		r.requireState("an acknowledged upload", func() bool { return r.sendRequests(MethodPut, 0, large) })
+		r.waitForRecovery()
+		r.runDuring(faultKill, r.requireCopies(large, r.Floor)[r.Floor-1:], func() { syncutil.Sleep(r.ctx, r.getLongAbsence()) })
+	})
+}
+
+// readForgottenNames restarts every server from an old disk. The forgotten names share a stored file, so only the peers'
+// positions reveal the rollback.
+func readForgottenNames(r *scriptedRun) {
+	r.workload.createBucket(r.ctx)
+	sendRequest := func(method Method, keyIndex int64) int {
+		return r.workload.sendNameOperation(NameOperation{Method: method, Value: map[Method]string{MethodPut: "shared"}[method]}, keyIndex, 0)
+	}
+	r.requireState("an acknowledged name", func() bool { return isSuccess(sendRequest(MethodPut, 0)) })
+	sendRequests := func(method Method) func() error {
+		return func() error {
+			for keyIndex := range int64(writtenKeyCount - 1) {
+				sendRequest(method, keyIndex+1)
+				syncutil.Sleep(r.ctx, time.Second)
+			}
+			return nil
+		}
+	}
+	r.checkError(r.rollBackCatalog(r.ctx, scenario{faultOldDisk, targetAllServers}, slices.Concat(r.coordinators, r.gateways), nil,
+		sendRequests(MethodPut), sendRequests(MethodGet)))
+}

@@ -9,12 +9,13 @@ import (
 // The targets of scenarios that are sequences of faults. Each reaches a state that independent faults rarely do, and
 // leaves the recovery time between its steps, so that the rules apply in that state.
 const (
-	targetPeerLink       = "peer-link"
-	targetGatewayLink    = "gateway-link"
-	targetAfterPartition = "after-partition"
-	targetRejoin         = "rejoin"
-	targetLateRejoin     = "late-rejoin"
-	targetSoleRejoin     = "sole-rejoin"
+	targetPeerLink        = "peer-link"
+	targetGatewayLink     = "gateway-link"
+	targetAfterPartition  = "after-partition"
+	targetRejoin          = "rejoin"
+	targetLateRejoin      = "late-rejoin"
+	targetSoleRejoin      = "sole-rejoin"
+	targetBeforeDeparture = "before-departure"
 )
 
 // minLinkStall outlasts the time for which a gateway waits for a silent holder.
@@ -31,6 +32,8 @@ func (t *testbed) planSequence(random *rand.Rand, selected scenario) []injection
 		return t.planLateRejoin(random, selected.kind)
 	case targetSoleRejoin:
 		return t.planSoleRejoin(random)
+	case targetBeforeDeparture:
+		return t.planDepartureBesideFullPeers(random)
 	}
 	return nil
 }
@@ -121,4 +124,20 @@ func (t *testbed) planSoleRejoin(random *rand.Rand) []injection {
 		newInjection(random, Fault{Kind: faultKill, Nodes: peers[:len(peers)/3]}, 0, timeout+repairLatency+time.Second),
 		newInjection(random, Fault{Kind: faultKill, Nodes: peers[len(peers)/2:]}, timeout+repairLatency, timeout*3/4),
 	}
+}
+
+// planDepartureBesideFullPeers fills half of the peers, so that uploads leave them empty slots, and then stops one or two
+// others for as long as a repair may take.
+func (t *testbed) planDepartureBesideFullPeers(random *rand.Rand) []injection {
+	peers := drawNodes(random, t.peers, len(t.peers))
+	departureDelay, absence := t.getRecoveryDelay(), t.getLongAbsence()
+	return []injection{
+		newInjection(random, Fault{Kind: faultFullPeer, Nodes: peers[len(peers)/2:]}, 0, departureDelay+absence),
+		newInjection(random, Fault{Kind: faultKill, Nodes: peers[:1+random.IntN(2)]}, departureDelay, absence),
+	}
+}
+
+// getLongAbsence returns the length of a fault at whose end repair-progress applies, unless the recovery time is raised.
+func (t *testbed) getLongAbsence() time.Duration {
+	return t.getExpiryDelay() + t.getRecoveryDelay() + getRepairTime(min(t.options.RecoveryTime, DefaultRecoveryTime))
 }

@@ -81,6 +81,7 @@ type testbed struct {
 	// isCoordinatorDiskSuspect is set from a fault of a coordinator's disk until every replica has recovered. Commits are
 	// lost if every disk that had them is replaced, so such faults happen one at a time.
 	isCoordinatorDiskSuspect atomic.Bool
+	peersWithReadErrors      sync.Map
 }
 
 func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, basePort int, recorder *Recorder) (*testbed, error) {

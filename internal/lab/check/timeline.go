@@ -19,6 +19,8 @@ const (
 	faultOldDisk      = "old-disk"
 	faultClonedDisk   = "cloned-disk"
 	faultFullDisk     = "full-disk"
+	faultFullPeer     = "full-peer"
+	faultReadErrors   = "read-errors"
 	faultWriteErrors  = "write-errors"
 	faultStalledDisk  = "stalled-disk"
 	faultBitRot       = "bit-rot"
@@ -41,6 +43,8 @@ const (
 	// altersDisk may destroy synced copies, or bring removed ones back.
 	altersDisk
 	restartsProcess
+	// refusesWrites leaves a peer online and its copies readable.
+	refusesWrites
 	endsProcess = stopsService | restartsProcess
 	anyOutage   = stopsService | cutsLinks
 )
@@ -49,6 +53,7 @@ var faultEffects = map[string]effect{
 	faultKill: endsProcess, faultCrash: endsProcess, faultMembership: endsProcess, faultPause: stopsService, faultMachineStall: stopsService,
 	faultPartition: cutsLinks, faultOneWay: cutsLinks, faultLinkStall: cutsLinks,
 	faultFullDisk: endsProcess, faultWriteErrors: endsProcess, faultStalledDisk: stopsService,
+	faultFullPeer: refusesWrites, faultReadErrors: endsProcess,
 	faultPowerLoss: endsProcess | dropsUnsynced,
 	faultEmptyDisk: endsProcess | altersDisk, faultOldDisk: endsProcess | altersDisk, faultRestore: endsProcess | altersDisk, faultClonedDisk: stopsService | altersDisk,
 	faultBitRot: altersDisk, faultClockSkew: 0, faultCacheDamage: 0,
@@ -134,7 +139,7 @@ func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 
 // wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.
 func (t *timeline) wasImpaired(isSelected func(string) bool, start, end Time) bool {
-	return t.hasMatchingFault(anyOutage|altersDisk, start-t.recoveryTime, end, func(f *Fault) bool { return f.affectsAny(isSelected) })
+	return t.hasMatchingFault(anyOutage|altersDisk|refusesWrites, start-t.recoveryTime, end, func(f *Fault) bool { return f.affectsAny(isSelected) })
 }
 
 func (t *timeline) isFaultFree(start, end Time) bool {

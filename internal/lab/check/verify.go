@@ -23,6 +23,7 @@ const (
 	RuleRejoinLimit     = "rejoin-limit"
 	RuleFloor           = "floor"
 	RuleRepairStorm     = "repair-storm"
+	RuleRepairProgress  = "repair-progress"
 	RulePhantomCopy     = "phantom-copy"
 	RuleConvergence     = "convergence"
 	RuleNameOrder       = "name-order"
@@ -144,6 +145,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	v.restarts, v.rollbacks = v.listRestarts(), history.Rollbacks
 	v.checkFaults()
+	v.removeSettledAttempts(history)
 	files := groupByFile(history, options.ClockError)
 	for _, key := range listSortedKeys(files) {
 		f := files[key]
@@ -155,7 +157,9 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		v.checkCopyLimit(f)
 		v.checkNewCopies(f)
 		v.checkFloor(f)
+		v.checkRepairProgress(f)
 		v.checkFinalState(f)
+		v.checkListing(f)
 		if options.ExplainedFile != "" && strings.HasPrefix(key.String(), strings.ToLower(fmt.Sprintf("%.16s", options.ExplainedFile))) {
 			v.explainFile(f)
 		}

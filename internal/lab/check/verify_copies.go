@@ -28,7 +28,9 @@ func (v *verifier) countSpread(peers []string) spread {
 }
 
 func (v *verifier) wasDestroyed(s *span, effects effect) bool {
-	return s.notAfter != maxTime && v.hasFault(s.peer, effects, s.until, s.notAfter)
+	return s.notAfter != maxTime && v.hasMatchingFault(effects, s.until, s.notAfter, func(f *Fault) bool {
+		return f.affects(s.peer) && (!f.IsSampled || s.until <= f.Injected && f.Healing <= s.notAfter)
+	})
 }
 
 func (v *verifier) wasRestored(s *span) bool {
@@ -81,7 +83,11 @@ func (v *verifier) checkAcknowledgement(f *fileHistory, o *Operation) {
 
 // mayBeDropped reports whether a drop, instead of a power loss, can have removed the copy: its peer may have expired since start or
 // been replaced, and three groups had copies that no power loss removed, or disk faults that the catalog need not know of.
+// The samples of a local run leave no such doubt.
 func (v *verifier) mayBeDropped(f *fileHistory, s *span, start Time) bool {
+	if v.hasMatchingFault(dropsUnsynced, s.until, s.notAfter, func(fault *Fault) bool { return fault.IsSampled && fault.affects(s.peer) }) {
+		return false
+	}
 	var remaining []string
 	for peer := range v.peers {
 		hasCopy := slices.ContainsFunc(f.spans, func(other *span) bool {
@@ -172,8 +178,8 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 }
 
 // checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
-// Faults of servers make no copy unreachable, so copies made because of them are violations. A second upload may add
-// copies, so the rule applies until then.
+// Faults of servers make no copy unreachable, so copies made because of them are violations. A further upload may add
+// copies. Those of two generations cannot be told apart, so the rule applies only while there can be no second one.
 func (v *verifier) checkFloor(f *fileHistory) {
 	if len(f.storedPuts) == 0 {
 		return
@@ -181,7 +187,9 @@ func (v *verifier) checkFloor(f *fileHistory) {
 	put := f.storedPuts[0]
 	copyCount := 0
 	for _, s := range f.spans {
-		if f.countPuts(max(s.from, put.end)) > 1 || f.mayBeDeleted(put.start, s.from) {
+		laterPuts := f.putRequests[1:max(1, f.countPuts(max(s.from, put.end)))]
+		mayRestart := func(r Rollback) bool { return r.Start <= s.from }
+		if f.mayBeDeleted(put.start, s.from) || len(laterPuts) > 0 && (laterPuts[0].start <= put.end || slices.ContainsFunc(v.rollbacks, mayRestart)) {
 			return
 		}
 		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
@@ -198,6 +206,10 @@ func (v *verifier) checkFloor(f *fileHistory) {
 		// An upload adds holders when too few answer, and its writes to the silent ones may still arrive.
 		if wasDelayed := !v.isFaultFree(put.start, put.end) || put.end-put.start > slowUploadTime; wasDelayed && v.mayBeInitial(s, put) {
 			v.report.Paths["copies beyond the target from uploads that met a fault or a delay"]++
+			continue
+		}
+		if slices.ContainsFunc(laterPuts, func(later interval) bool { return v.mayBeInitial(s, later) }) {
+			v.report.Paths["copies beyond the target from repeated uploads"]++
 			continue
 		}
 		start := s.notBefore - repairLatency
@@ -242,6 +254,16 @@ func (v *verifier) hadBitRot(peer string, start, end Time) bool {
 	return v.hasMatchingFault(altersDisk, start, end, func(f *Fault) bool { return f.Kind == faultBitRot && f.affects(peer) })
 }
 
+// mayHaveRotted reports whether bit rot can have destroyed the peer's last copy, also one that no sample has.
+func (v *verifier) mayHaveRotted(f *fileHistory, peer string) bool {
+	for _, s := range slices.Backward(f.spans) {
+		if s.peer == peer {
+			return v.hadBitRot(peer, s.until, s.notAfter)
+		}
+	}
+	return v.hadBitRot(peer, f.operations[0].Start, maxTime)
+}
+
 // wasServing reports whether no fault can have made a shard's leader discount the copy.
 func (v *verifier) wasServing(s *span, start, end Time) bool {
 	return v.wasOnline(s.peer, start, end) && !v.hasFault(s.peer, altersDisk, s.notBefore, end) && !v.mayBeExpired(s.peer, start, end)
@@ -259,7 +281,8 @@ func (v *verifier) mayBeInitial(s *span, put interval) bool {
 		end += v.recoveryTime
 	}
 	for _, fault := range v.faults {
-		if fault.Start <= end && (v.mayLookOffline(s.peer, &fault) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
+		isFull := faultEffects[fault.Kind]&refusesWrites != 0 && fault.affects(s.peer)
+		if fault.Start <= end && (isFull || v.mayLookOffline(s.peer, &fault) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
 			end = max(end, fault.End+v.recoveryTime)
 		}
 	}
@@ -272,17 +295,9 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	if !last.IsAudit {
 		return
 	}
-	var holders []string
-	for _, s := range f.spans {
-		if s.notAfter == maxTime && s.until > last.Start {
-			holders = append(holders, s.peer)
-		}
-	}
-	mustExist := f.mustExist(last.Start, last.End)
+	holders, mustExist := f.listFinalHolders(last.Start), f.mustExist(last.Start, last.End)
 	if mustExist && len(holders) == 0 {
 		v.report.Paths["files whose every copy was destroyed by faults"]++
-	} else if mustExist && len(holders) < v.settings.Floor {
-		v.report.Paths["files below the floor at the end"]++
 	}
 	isChecked := map[string]bool{}
 	for _, o := range slices.Backward(f.operations) {
@@ -308,12 +323,29 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	}
 	if f.listing == nil || f.listing.Start < last.Start {
 		v.require(RuleConvergence, !mustExist, f.key, last.Start, func() string { return "the catalog did not list the stored file's holders" })
+	}
+}
+
+// listFinalHolders returns the peers whose last sample follows start and has the file.
+func (f *fileHistory) listFinalHolders(start Time) (holders []string) {
+	for _, s := range f.spans {
+		if s.notAfter == maxTime && s.until > start {
+			holders = append(holders, s.peer)
+		}
+	}
+	return holders
+}
+
+// checkListing compares the catalog's list of holders with the disks, if no request for the file followed it.
+func (v *verifier) checkListing(f *fileHistory) {
+	if f.listing == nil || f.listing.Start < f.operations[len(f.operations)-1].Start {
 		return
 	}
+	v.checkFinalProgress(f)
 	for _, peer := range f.listing.Peers {
 		sampled := v.findNextSample(peer, f.listing.End)
 		hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool { return s.peer == peer && s.isPossible(f.listing.Start, sampled) })
-		if !hasCopy && v.hadBitRot(peer, f.operations[0].Start, maxTime) {
+		if !hasCopy && v.mayHaveRotted(f, peer) {
 			// The next scrub may be minutes away.
 			v.report.Paths["listed copies missing from rotten disks"]++
 		} else if sampled != maxTime {

@@ -19,6 +19,8 @@ type script struct {
 	History
 	// copies maps a peer to the period in which its disk has the file, and gaps to a part of it in which it does not.
 	copies, gaps map[string][2]float64
+	// unsampled maps a peer to a period in which it has no sample.
+	unsampled map[string][2]float64
 	// sampleOffsets maps a peer to the time of its first sample.
 	sampleOffsets map[string]float64
 }
@@ -65,6 +67,9 @@ func newScript() *script {
 func (s *script) takeSamples() {
 	for peer := range s.Peers {
 		for at := s.sampleOffsets[peer]; at < 100; at += 0.25 {
+			if period := s.unsampled[peer]; period[0] < at && at < period[1] {
+				continue
+			}
 			sample := Sample{Peer: peer, Start: convertSeconds(at), End: convertSeconds(at + 0.01), IsFull: true}
 			if period, gap := s.copies[peer], s.gaps[peer]; period[0] < at && at < period[1] && (at < gap[0] || gap[1] < at) {
 				sample.Added = []FileKey{testFile}
@@ -218,6 +223,36 @@ func TestRules(t *testing.T) {
 		s.setCopies(45, 999, "p4")
 		s.setCopies(10, 73, "p0")
 	}
+	// p0 is expired when its power returns without the copy, and p3 has replaced it.
+	losePowerUntilReplaced := func(s *script, isSampled bool, removalTime float64) {
+		s.addFault(faultPowerLoss, 20, 60.2, "p0")
+		s.Faults[0].IsSampled, s.unsampled = isSampled, map[string][2]float64{"p0": {20.1, 60.1}}
+		s.Faults[0].End += time.Second
+		s.setCopies(10, removalTime, "p0")
+		s.setCopies(22, 999, "p3")
+	}
+	copyAfterSecondUpload := func(s *script, at float64) {
+		s.addOperation(MethodPut, 40, 200)
+		s.setCopies(at, 999, "p3")
+	}
+	loseListedCopy := func(s *script, at float64) {
+		s.addFault(faultBitRot, 30, 32, "p2")
+		s.addFault(faultEmptyDisk, 50, 52, "p2")
+		s.setCopies(10, at, "p2")
+		audit(s, 200, "p0", "p1", "p2")
+	}
+	// An attempt of the acknowledged delete ends after a later upload, and the file is then denied.
+	denyAfterLateAttempt := func(s *script) {
+		s.addOperation(MethodDelete, 20, 204)
+		late := s.addOperation(MethodDelete, 20, statusNoAnswer)
+		late.SettledAt, late.End = late.End, convertSeconds(60)
+		s.addOperation(MethodPut, 55, 201)
+		s.addOperation(MethodGet, 70, 404)
+	}
+	stopForLong := func(s *script, spare int, peers ...string) {
+		s.Settings.Spare, s.Settings.DepartureTimeout = spare, time.Hour
+		s.addFault(faultKill, 20, 60, peers...)
+	}
 	for name, test := range map[string]struct {
 		rule string
 		edit func(*script)
@@ -355,29 +390,48 @@ func TestRules(t *testing.T) {
 			s.addOperation(MethodDelete, 65, http.StatusServiceUnavailable)
 			s.addOperation(MethodGet, 75, http.StatusOK)
 		}},
-		"CopyJustAfterDrop":    {"", func(s *script) { copyNearDrop(s, 89.9) }},
-		"CopyJustBeforeDrop":   {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
-		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
-		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
-		"ExpiredCopyStays":     {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
-		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
-		"DepartedCopiesCount":  {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
-		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
-		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
-		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
-		"CopyBesideMinority":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
-		"CopyWithoutGateway":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
-		"CopyOfSlowUpload":     {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
-		"CopyAfterSlowUpload":  {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
-		"RottenCopyReturns":    {"", regainRottenCopy},
-		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
-		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
-		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
-		"ChangeIsNotFound":     {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
-		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
-		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
-		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
-		"Crash":                {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+		"ReplacedCopyIsUnsynced":         {RuleAcknowledgement, func(s *script) { losePowerUntilReplaced(s, true, 30) }},
+		"ReplacedCopyIsDroppedAtStart":   {"", func(s *script) { losePowerUntilReplaced(s, true, 60.4) }},
+		"ReplacedCopyIsUnsampled":        {"", func(s *script) { losePowerUntilReplaced(s, false, 30) }},
+		"CopySoonAfterSecondUpload":      {"", func(s *script) { copyAfterSecondUpload(s, 43) }},
+		"CopyLongAfterSecondUpload":      {RuleFloor, func(s *script) { copyAfterSecondUpload(s, 60) }},
+		"ListedCopyRotted":               {"", func(s *script) { loseListedCopy(s, 31) }},
+		"ListedCopyWasWipedAfterRot":     {RulePhantomCopy + "," + RuleRepairProgress, func(s *script) { loseListedCopy(s, 51) }},
+		"LateAttemptUndoesLaterUpload":   {RuleNotFound + "," + RuleReadability, denyAfterLateAttempt},
+		"LateAttemptFollowsRollback":     {"", func(s *script) { s.addRollback(18); denyAfterLateAttempt(s) }},
+		"LateAttemptFollowsSavedSuccess": {RuleNotFound, func(s *script) { s.addRollback(25); denyAfterLateAttempt(s) }},
+		"DepartureIsNotRepaired":         {RuleRepairProgress, func(s *script) { stopForLong(s, 2, "p0") }},
+		"DepartureIsRepaired":            {"", func(s *script) { stopForLong(s, 2, "p0"); s.setCopies(30, 999, "p3") }},
+		"LastSlotIsReserved":             {"", func(s *script) { stopForLong(s, 1, "p0") }},
+		"LastSlotIsNotUsedForLastCopy":   {RuleRepairProgress, func(s *script) { stopForLong(s, 1, "p0", "p1") }},
+		"ExpiredSlotIsNotUsed":           {RuleRepairProgress, func(s *script) { stopForLong(s, 0, "p0"); s.Settings.DepartureTimeout = 5 * time.Second }},
+		"RepairHasNoSource":              {"", func(s *script) { stopForLong(s, 2, "p0", "p1", "p2") }},
+		"RepairHasNoDestination":         {"", func(s *script) { stopForLong(s, 2, "p0"); s.addFault(faultFullPeer, 15, 60, "p3", "p4", "p5", "p6") }},
+		"RepairHasNoLeader":              {"", func(s *script) { stopForLong(s, 2, "p0"); s.addFault(faultKill, 25, 50, "c0", "c1") }},
+		"WipedCopyIsNotReplaced":         {RuleRepairProgress, func(s *script) { replaceThirdGroup(s); audit(s, 200, "p0", "p1") }},
+		"CopyJustAfterDrop":              {"", func(s *script) { copyNearDrop(s, 89.9) }},
+		"CopyJustBeforeDrop":             {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
+		"CopyDisappears":                 {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
+		"ExpiredCopyIsDropped":           {"", func(s *script) { replaceExpiredHolder(s, 62) }},
+		"ExpiredCopyStays":               {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"DropBreaksSpread":               {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
+		"DepartedCopiesCount":            {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"CopyAtFloor":                    {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
+		"CopyAfterOutage":                {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"CopyBesideQuorum":               {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
+		"CopyBesideMinority":             {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
+		"CopyWithoutGateway":             {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
+		"CopyOfSlowUpload":               {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
+		"CopyAfterSlowUpload":            {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
+		"RottenCopyReturns":              {"", regainRottenCopy},
+		"CopyToEmptiedDisk":              {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
+		"KeyIsListed":                    {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":                 {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":               {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
+		"PhantomCopy":                    {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":               {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":               {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                          {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()

@@ -194,6 +194,7 @@ func (w *Workload) Run(ctx context.Context) {
 	startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.deleteAndUploadFile)
 	startWorkers(writersPerGateway, w.options.WriteRate/2, w.sendNameRequest)
 	startWorkers(writersPerGateway/4, w.options.WriteRate/2, w.repeatNameRead)
+	startWorkers(writersPerGateway/2, w.options.WriteRate/16, w.retryAnyChange)
 	for keyIndex := range int64(longLivedKeyCount) {
 		startWorkers(1, w.options.WriteRate/4, w.newLongLivedKeyStep(MethodHead, keyIndex))
 		startWorkers(2, w.options.WriteRate/100, w.newLongLivedKeyStep(MethodPut, keyIndex))
@@ -324,9 +325,7 @@ func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Du
 func (w *Workload) Audit(ctx context.Context) {
 	defer w.transport.CloseIdleConnections()
 	gatewayCount := len(w.options.Gateways)
-	for gatewayIndex := range gatewayCount {
-		w.sendFileRequest(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
-	}
+	w.uploadAtEachGateway()
 	runInParallel(ctx, len(w.files), func(index int) {
 		for gatewayIndex := range gatewayCount {
 			w.sendFileRequest(request{method: MethodGet, file: w.files[index], gatewayIndex: gatewayIndex, isAudit: true})
@@ -336,6 +335,18 @@ func (w *Workload) Audit(ctx context.Context) {
 	runInParallel(ctx, int(w.keyCount.Load()), func(index int) {
 		w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, int64(index), index%gatewayCount)
 	})
+}
+
+func (w *Workload) uploadAtEachGateway() {
+	for gatewayIndex := range w.options.Gateways {
+		w.sendFileRequest(request{method: MethodPut, file: w.createFile(), gatewayIndex: gatewayIndex, isAudit: true})
+	}
+}
+
+// recordListings is Audit without its reads.
+func (w *Workload) recordListings(ctx context.Context) {
+	w.uploadAtEachGateway()
+	runInParallel(ctx, len(w.files), func(index int) { w.recordListing(w.files[index], index%len(w.options.Gateways)) })
 }
 
 // uploadFiles uploads each file once, as a part of an audit, and returns those that were not acknowledged.

@@ -71,6 +71,7 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	flags.BoolVar(&options.PrefersUncachedReads, "uncached", false, "send most reads to the gateway that has no cache")
 	flags.Var((*cliutil.ByteRate)(&options.MinUplink), "uplink", "uplink limit of the slowest third of the peers; the others get twice or four times that; 0 is unlimited")
 	flags.BoolVar(&options.UsesLoopDisks, "loop-disks", false, "mount an ext4 image per node, and add power loss and full and stalled disks; needs root")
+	flags.BoolVar(&options.FailsReads, "read-errors", false, "add read errors on peers' disks; needs strace and the right to trace the peers")
 	flags.StringVar(&moduleDirectory, "clock-skew-source", "", "add clock skew, with a holdfast built from the source in this directory; needs go")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", options.ConvergenceTimeout, "how long after the last fault the audit may keep failing")
 	addRateFlags(flags, &options.ReadRate, &options.WriteRate)
