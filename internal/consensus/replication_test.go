@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -68,17 +67,13 @@ func testBootstrap(t *testing.T) {
 }
 
 // TestLargestCommand runs alone, because its copies take long enough to cause elections on a loaded machine.
-// In a race build they take seconds, so there it accepts a proposal that commits although an election interrupts it.
 func TestLargestCommand(t *testing.T) {
 	c := startDiskCluster(t, 3, 3)
 	command := bytes.Repeat([]byte{'x'}, MaxCommandBytes)
-	build, _ := debug.ReadBuildInfo()
-	isRaceBuild := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	testutil.WaitUntil(t, "the largest command is applied", func() bool {
 		if _, err := c.waitForLeader().getGroup().Propose(t.Context(), command); err != nil {
-			if requireCode(t, err, link.CodeNotLeader); !isRaceBuild {
-				return false
-			}
+			requireCode(t, err, link.CodeNotLeader)
+			return false
 		}
 		c.verifyReplicas(c.nodes...)
 		return slices.Contains(c.nodes[0].listStateKeys(), string(makeRecordKey(command)))

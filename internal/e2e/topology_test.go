@@ -33,18 +33,22 @@ func (c *testCluster) sumGatewayCounter(name string) (total float64) {
 	return total
 }
 
-// A loaded machine can delay a dial or a gateway, and the bytes then take another route, so each attempt has a new file.
+// A loaded machine can delay a dial or a gateway, and the bytes then take another route, so a file may exceed the bound.
+// Wrong routing would let a file pass only by the luck of its owners, and so not several in a row.
 func TestFileIsWrittenAndReadWithFewBytesBetweenGateways(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.GatewayCacheBytes = 5, 64<<20 })
 	countBytes := func() float64 {
 		return c.sumGatewayCounter("holdfast_gateway_relayed_bytes_total") + c.sumGatewayCounter("holdfast_gateway_server_payload_bytes_total")
 	}
-	const size = owner.BlockBytes * 3 / 2
+	const size, expectedPassCount = owner.BlockBytes * 3 / 2, 3
 	c.waitUntil(func() error {
-		before := countBytes()
-		c.require(c.checkRead(c.upload(makeContent(size))))
-		if share := (countBytes() - before) / size; share > 0.15 {
-			return fmt.Errorf("gateways exchanged %.2f times the file's size; expected at most 0.15", share)
+		for range expectedPassCount {
+			before := countBytes()
+			c.require(c.checkRead(c.upload(makeContent(size))))
+			share := (countBytes() - before) / size
+			if t.Logf("gateways exchanged %.2f times the file's size", share); share > 0.15 {
+				return fmt.Errorf("the share is %.2f; expected at most 0.15 for %d files in a row", share, expectedPassCount)
+			}
 		}
 		return nil
 	})

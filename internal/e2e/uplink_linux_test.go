@@ -2,17 +2,20 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
@@ -77,13 +80,23 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 	}
 	repairBytes, startedAt := c.getStatus().RepairBytesTotal, time.Now()
 	random, latencies := rand.New(rand.NewPCG(1, 2)), make([]time.Duration, *uplinkPhaseDuration/meanInterval)
+	var refusalCount atomic.Int64
 	for index := range latencies {
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 		readers.Go(func() {
 			sentAt := time.Now()
 			err := c.checkRead(files[index%len(files)])
-			// Only a load above the uplinks' capacity may be refused, and a retry must then succeed.
-			for meanInterval < uplinkReadInterval && err != nil && strings.Contains(err.Error(), "are saturated") && time.Since(sentAt) < waitTimeout {
+			// Only a load above the uplinks' capacity may be refused, and a retry after the advised delay must then succeed.
+			for meanInterval < uplinkReadInterval && time.Since(sentAt) < waitTimeout {
+				refusal, isResponse := errors.AsType[*client.Error](err)
+				if !isResponse || !strings.Contains(refusal.Message, "are saturated") {
+					break
+				}
+				if refusal.RetryAfter <= 0 {
+					c.t.Errorf("%s: a refusal has no Retry-After: %v", phase, refusal)
+				}
+				refusalCount.Add(1)
+				time.Sleep(refusal.RetryAfter)
 				err = c.checkRead(files[index%len(files)])
 			}
 			if err != nil {
@@ -95,6 +108,10 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 	readers.Wait()
 	cancel()
 	samplers.Wait()
+	// A sixth of the overload exceeds the capacity. The rest of the bound is for a machine that delays the peers.
+	if count := int(refusalCount.Load()); count > len(latencies)*2/3 {
+		c.t.Errorf("%s: %d reads met %d refusals; expected at most two for every three", phase, len(latencies), count)
+	}
 	var sentBytes, peakUtilization float64
 	for index, name := range sources {
 		peakUtilization = max(peakUtilization, checkUplinkLimit(c.t, name, samples[index]))
@@ -104,8 +121,8 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 		c.t.Errorf("%s: the counters show %.0f bytes for %d reads of %d bytes", phase, sentBytes, len(latencies), uplinkReadSize)
 	}
 	slices.Sort(latencies)
-	c.t.Logf("%s: %d reads, p50 %v, p99 %v; utilization %.3f on average and %.3f at the peak; %d repair bytes",
-		phase, len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100],
+	c.t.Logf("%s: %d reads, %d refusals, p50 %v, p99 %v; utilization %.3f on average and %.3f at the peak; %d repair bytes",
+		phase, len(latencies), refusalCount.Load(), latencies[len(latencies)/2], latencies[len(latencies)*99/100],
 		sentBytes/time.Since(startedAt).Seconds()/float64(len(sources)*testUplinkRate), peakUtilization, c.getStatus().RepairBytesTotal-repairBytes)
 }
 
