@@ -9,14 +9,16 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
-// StartBrowser returns the context of a headless Chromium, or skips the test if there is none.
+// StartBrowser returns the context of a headless Chromium, or ends the test if there is none.
 func StartBrowser(t *testing.T) context.Context {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not on PATH")
+		testutil.ReportMissingPrerequisite(t, err)
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1400, 1200),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))

@@ -22,13 +22,14 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func requirePrograms(t *testing.T, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not on PATH", program)
+			testutil.ReportMissingPrerequisite(t, err)
 		}
 	}
 }

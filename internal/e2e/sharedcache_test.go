@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 const nginxConfigFormat = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
@@ -56,7 +57,7 @@ func findNginx(t *testing.T) string {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
-			t.Skip("nginx is not installed")
+			testutil.ReportMissingPrerequisite(t, "nginx is not installed")
 		}
 	}
 	return program

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"os/exec"
@@ -41,7 +42,7 @@ func runOnSmallDisk(t *testing.T, run func(directory string)) {
 	}
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil || command.ProcessState.ExitCode() == mountRefusedCode {
-		t.Skipf("this system allows no mount in a user namespace: %v", err)
+		testutil.ReportMissingPrerequisite(t, fmt.Errorf("this system allows no mount in a user namespace: %w", err))
 	}
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)

@@ -29,7 +29,7 @@ func failSyncs(t *testing.T) {
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	testutil.RequireNoError(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
-		t.Skip("seccomp filters are unavailable:", errno)
+		testutil.ReportMissingPrerequisite(t, fmt.Errorf("seccomp filters are unavailable: %w", errno))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 var errIsolation error
@@ -24,11 +25,11 @@ func TestMain(m *testing.M) {
 
 func createHome(t *testing.T, link Link) *Home {
 	if errIsolation != nil {
-		t.Skip(errIsolation)
+		testutil.ReportMissingPrerequisite(t, errIsolation)
 	}
 	network, err := NewNetwork(1)
 	if err != nil {
-		t.Skip(err)
+		testutil.ReportMissingPrerequisite(t, err)
 	}
 	t.Cleanup(network.Close)
 	home, err := network.AddHome(link)

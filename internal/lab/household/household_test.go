@@ -38,11 +38,11 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 
 func TestDownloadStaysWithinLink(t *testing.T) {
 	if errIsolation != nil {
-		t.Skip(errIsolation)
+		testutil.ReportMissingPrerequisite(t, errIsolation)
 	}
 	device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		testutil.ReportMissingPrerequisite(t, err)
 	}
 	device.Close()
 	options := NewDefaultOptions()

@@ -21,10 +21,10 @@ func TestMain(m *testing.M) {
 
 func skipWithoutKernelSupport(t *testing.T) {
 	if errIsolation != nil {
-		t.Skip(errIsolation)
+		testutil.ReportMissingPrerequisite(t, errIsolation)
 	}
 	if err := CheckEmulation(); err != nil {
-		t.Skip(err)
+		testutil.ReportMissingPrerequisite(t, err)
 	}
 }
 
