@@ -1,6 +1,7 @@
 GO ?= go
 TEST_FLAGS ?=
 OLD_RELEASE ?= e21b538
+RACE_SEEDS ?= 15
 
 .PHONY: build demo test test-race test-windows check check-planted-bugs check-upgrade lint generate release clean
 
@@ -15,16 +16,16 @@ demo: build
 test:
 	$(GO) test -count 1 -timeout 10m $(TEST_FLAGS) ./...
 
-# The race detector slows the random fault simulation, so that runs fewer seeds here.
+# The race detector slows the random fault simulation, so that runs fewer seeds here unless RACE_SEEDS is 200.
 test-race:
 	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
-	$(GO) test -timeout 10m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds 15
+	$(GO) test -timeout 10m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
 test-windows:
 	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/pack ./internal/fsutil ./internal/link/...
 
-# At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS=--loop-disks.
+# At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build
 	bin/holdfast-lab check --seeds 21 --duration 150s --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
 

@@ -14,7 +14,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -89,9 +88,6 @@ func TestReadsRecoverFromShortUplinkOverload(t *testing.T) {
 }
 
 func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
-	if testutil.IsRaceBuild() {
-		t.Skip("takes about a minute with -race; TestReadsRecoverFromShortUplinkOverload covers overloaded uplinks there")
-	}
 	runSimulation(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const duration = 20 * time.Second
 		l := newLinkLoad(t, c, g)
@@ -123,9 +119,6 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 func TestOverloadedDownlinksKeepTheirGoodputWithoutExtraCopies(t *testing.T) {
 	for _, factor := range []int{2, 5} {
 		t.Run(fmt.Sprint(factor), func(t *testing.T) {
-			if factor == 2 && testutil.IsRaceBuild() {
-				t.Skip("takes 10 s with -race; factor 5 covers overloaded downlinks there")
-			}
 			runSimulation(t, mockTarget+4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				// Each target takes one upload a second.
 				const size, seconds = 1500_000, 30
