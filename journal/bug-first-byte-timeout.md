@@ -1,14 +1,15 @@
-# A large download timed out before its first byte
+# Slow downloads and uploads timed out without a byte
 
-**Found by** a model tester of the documented limits.
+**Found by** two model testers, of the documented limits and of the clients.
 
-**Symptom.** boto3 failed after 60 s on a 150 MiB video whose holders had uplinks of 5 Mbit/s.
+**Symptom.** boto3 failed after 60 s on a 150 MiB video whose holders had uplinks of 5 Mbit/s. `aws s3 cp` of a video failed on slow downlinks, and each attempt started again.
 
-**Cause.** No byte of a response is sent before all are verified.
+**Cause.** No byte of a response is sent before all are verified, or before an upload is stored.
 
-**Fix.** Both APIs send `100 Continue` every 50 s meanwhile. Python's client takes 102 and 103 for the final status. A shorter interval would exhaust the five interim
-responses that older Go clients accept. nginx 1.22 relays the rest of such a connection unparsed, so the final response closes it.
+**Fix.** The S3 endpoint sends these two clients `100 Continue` every 3 s meanwhile. Python takes 102 and 103 for the final status. nginx 1.22 relays the rest of such a connection unparsed, so the final response closes it.
 
-**Tests.** `TestLongDownloadKeepsItsClientWaiting` and `TestReadLoopSendsInterimResponseAtOnce`.
+**Rejected.** Interim responses for every client: Go before 1.23 accepts only five, and that relay cannot work for a browser that speaks HTTP/2 to nginx.
 
-**Cost.** A timer for each read of 1 MiB or more, or of a whole file by hash. A timeout below 50 s, or on the whole header as in Go's `ResponseHeaderTimeout`, still expires.
+**Tests.** `TestLongDownloadKeepsItsClientWaiting`, `TestLongUploadKeepsItsClientWaiting` and `TestReadLoopSendsInterimResponseAtOnce`.
+
+**Cost.** A new connection after each such request of over 3 s. Other clients' timeouts still expire.

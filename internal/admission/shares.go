@@ -4,6 +4,9 @@ import (
 	"context"
 	"hash/fnv"
 	"net"
+	"net/http"
+	"net/netip"
+	"strings"
 	"sync"
 	"time"
 )
@@ -20,6 +23,24 @@ type clientKey struct{}
 // WithClient returns a context whose requests count for the client at address.
 func WithClient(ctx context.Context, address net.Addr) context.Context {
 	host, _, _ := net.SplitHostPort(address.String()) // Addresses without a port count as one client.
+	return withHost(ctx, host)
+}
+
+// WithForwardedClient returns request, with the client that a proxy on a private network names last in X-Forwarded-For.
+// The value affects only priorities.
+func WithForwardedClient(request *http.Request) *http.Request {
+	values := request.Header["X-Forwarded-For"]
+	if len(values) == 0 {
+		return request
+	}
+	if proxy, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !proxy.Addr().IsLoopback() && !proxy.Addr().IsPrivate() {
+		return request
+	}
+	last := values[len(values)-1]
+	return request.WithContext(withHost(request.Context(), strings.TrimSpace(last[strings.LastIndexByte(last, ',')+1:])))
+}
+
+func withHost(ctx context.Context, host string) context.Context {
 	digest := fnv.New32a()
 	_, _ = digest.Write([]byte(host)) // It never fails.
 	return context.WithValue(ctx, clientKey{}, digest.Sum32())

@@ -4,15 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/admission"
-	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
@@ -71,31 +66,4 @@ func TestUploadOutlastsItsClientsTimeouts(t *testing.T) {
 		return err
 	})
 	testutil.ExpectFailure(t, "an upload that outlasts its client's timeout starts again from its first byte", symptom)
-}
-
-func TestLightClientOfAProxyIsNotRefusedForAHeavyOne(t *testing.T) {
-	symptom := runKnownIssue(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) error {
-		l := newLinkLoad(t, c, g)
-		l.gateways = l.gateways[:1]
-		l.addFiles(c, 100)
-		lightFiles := l.files[:5]
-		l.files = l.files[5:]
-		connect := func(port int) context.Context {
-			return admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: port})
-		}
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		readers.Go(func() { l.offerReads(connect(1), 8, 8*time.Second, &readers) })
-		time.Sleep(3 * time.Second)
-		for _, file := range lightFiles {
-			content, err := g.Read(connect(2), file.sha256, 0, -1)
-			if errors.Is(err, fetch.ErrSaturated) {
-				return fmt.Errorf("the light client: %w", err)
-			}
-			testutil.RequireNoError(t, err)
-			content.Close()
-		}
-		return nil
-	})
-	testutil.ExpectIntermittentFailure(t, "in an overload, a heavy client gets the reads of others behind its proxy refused", symptom)
 }

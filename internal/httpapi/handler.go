@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httperror"
@@ -153,6 +154,7 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
+	request = admission.WithForwardedClient(request)
 	current := exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID()}
 	// No cache may store a response, unless its operation replaces Cache-Control.
 	header := writer.Header()

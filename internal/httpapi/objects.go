@@ -12,7 +12,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
-	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
@@ -44,9 +43,8 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 	var body io.WriterTo
 	if request.Method == http.MethodGet && selected.Length > 0 {
 		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
-		stop := httpbody.StartInterimResponses(current.writer, request, selected.Length)
 		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
-		if stop(); err != nil {
+		if err != nil {
 			return 0, err
 		}
 		defer content.Close()

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 )
 
@@ -72,9 +71,8 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, size int64) (int, error) {
 	isPartial := selected.Length >= 0
 	isPlayer := isPartial && httpheader.IsPlayerRange(current.request)
-	stop := httpbody.StartInterimResponses(current.writer, current.request, selected.Length)
 	content, err := h.config.Backend.Read(current.ctx, current.sha256, selected.Offset, selected.Length, isPlayer)
-	if stop(); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	defer content.Body.Close()

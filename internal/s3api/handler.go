@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/httpbody"
@@ -121,6 +122,7 @@ func (e *exchange) writeEmpty(status int) error {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
+	request = admission.WithForwardedClient(request)
 	e := &exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: h.xmlMemory}
 	defer func() {
 		if e.xmlMemoryBytes > 0 {

@@ -93,8 +93,9 @@ func (h *Handler) uploadPart(e *exchange) error {
 		return err
 	}
 	defer body.Close()
+	stop := e.startInterimResponses()
 	part, err := h.Names.PutPart(e.ctx, e.name, e.getUploadID(), partNumber, body, attributes)
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	return e.writeStored(part)

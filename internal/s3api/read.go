@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
@@ -109,7 +108,7 @@ func (h *Handler) getObject(e *exchange) error {
 		var content *gateway.Content
 		if e.request.Method == http.MethodGet && selected.Length > 0 {
 			isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
-			stop := httpbody.StartInterimResponses(e.writer, e.request, selected.Length)
+			stop := e.startInterimResponses()
 			content, err = h.Files.ReadRange(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
 			if stop(); err != nil {
 				return err

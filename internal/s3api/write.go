@@ -93,8 +93,9 @@ func (h *Handler) putObject(e *exchange) error {
 	}
 	defer upload.Close()
 	attributes.Headers = headers
+	stop := e.startInterimResponses()
 	object, err := h.Names.Put(e.ctx, e.name, upload, attributes, condition)
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	return e.writeStored(object)

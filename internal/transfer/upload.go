@@ -154,15 +154,21 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 		// Without Overwrite, the object keeps its metadata.
 		object, err = b.putObject(ctx, name, content, size, options)
 	}
-	hasAttributes := object.ContentType == options.ContentType && (options.ModTime.IsZero() || object.ModTime.Equal(options.ModTime))
-	if err != nil || hasAttributes || !b.options.Overwrite {
+	if !b.options.Overwrite {
 		return object, isUnchanged, err
 	}
-	object.ContentType, object.ModTime = options.ContentType, options.ModTime
-	if !b.options.IsDryRun {
-		object, err = b.archive.UpdateObject(ctx, object)
+	if hasAttributes := object.ContentType == options.ContentType && (options.ModTime.IsZero() || object.ModTime.Equal(options.ModTime)); err == nil && !hasAttributes {
+		object.ContentType, object.ModTime, isUnchanged = options.ContentType, options.ModTime, false
+		if !b.options.IsDryRun {
+			object, err = b.archive.UpdateObject(ctx, object)
+		}
 	}
-	return object, false, err
+	// Another client has written the key since it was listed.
+	if errors.Is(err, client.ErrConflict) {
+		options.Overwrite = true
+		object, err = b.putObject(ctx, name, content, size, options)
+	}
+	return object, isUnchanged, err
 }
 
 // putObject stores content. In a dry run, it only describes the object that it would store.
