@@ -92,6 +92,8 @@ type recovery struct {
 	// peersByVolume has the peers with a copy or a tombstone in each volume.
 	peersByVolume map[uint64][]uint64
 	failedPeerIDs map[uint64]bool
+	// unfinishedPeerIDs did not answer a listing, or the read of a file that the catalog lacks.
+	unfinishedPeerIDs map[uint64]bool
 	// reports has the latest counts of each volume.
 	reports      map[uint64]RecoveryReport
 	firstFiles   []RecoveredFile
@@ -112,7 +114,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	r := &recovery{
 		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),
 		peersByVolume: map[uint64][]uint64{}, failedPeerIDs: map[uint64]bool{}, reports: map[uint64]RecoveryReport{},
-		keptFiles: map[crypt.FileID]RecoveredFile{},
+		keptFiles: map[crypt.FileID]RecoveredFile{}, unfinishedPeerIDs: map[uint64]bool{},
 	}
 	defer r.view.Close()
 	for pass := 1; ; pass++ {
@@ -123,6 +125,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		s.logger.Info("starting again", "reason", err)
 		clear(r.peersByVolume)
 		clear(r.failedPeerIDs)
+		clear(r.unfinishedPeerIDs)
 	}
 }
 
@@ -174,9 +177,7 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	if total.NameReport, err = r.CheckNames(ctx, true, nil); err != nil {
 		return nil, err
 	}
-	// A peer that stays online and fails must not prolong the recovery for ever. Its files have other holders.
-	onlinePeerIDs := r.view.ListOnlinePeers()
-	peerIDs = slices.DeleteFunc(slices.Clone(peerIDs), func(id uint64) bool { return r.failedPeerIDs[id] && !slices.Contains(onlinePeerIDs, id) })
+	peerIDs = r.selectInventoriedPeers(peerIDs)
 	for shard, status := range statuses {
 		if err := r.finishShard(ctx, uint32(shard)); err != nil {
 			return nil, fmt.Errorf("finish the recovery of shard %d: %w", shard, err)
@@ -231,6 +232,9 @@ func (r *recovery) recordPeerFailure(peerID uint64, err error) {
 		r.logger.Warn("peer skipped", "peer", fmt.Sprintf("%016x", peerID), "error", err)
 	}
 	r.failedPeerIDs[peerID] = true
+	if link.GetCode(err) == link.CodeUnavailable {
+		r.unfinishedPeerIDs[peerID] = true
+	}
 }
 
 func (r *recovery) listVolumes(ctx context.Context, peerIDs []uint64) {
@@ -295,7 +299,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
 	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
-	verified := r.verifyClaims(ctx, volumeID, listed, candidates)
+	verified := r.verifyUnknownFiles(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
 		request.Shard, request.VolumeId, request.Copies = shard, volumeID, listed.listCopies(batch)
@@ -337,7 +341,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	}); err != nil {
 		return report, err
 	}
-	mergedCount, unconfirmed := report.MergedFiles, r.verifyClaims(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
+	mergedCount, unconfirmed := report.MergedFiles, r.verifyUnknownFiles(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
 	err = commitFiles(unconfirmed, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
 		return &wire.RecoverVolumeRequest{UnconfirmedFiles: files}
 	})

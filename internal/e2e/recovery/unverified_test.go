@@ -1,0 +1,50 @@
+//go:build unix
+
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+)
+
+func TestRecoveryAwaitsHoldersThatLeaveDuringVerification(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
+	backupPath := c.takeBackup()
+	file, holders := c.uploadToAll(clustertest.MakeContent(8 << 20))
+	for _, holder := range holders {
+		c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--uplink=8Mbit/s", "--data-directory", c.GetNode(holder).DataDirectory)
+	}
+	c.restoreBackup(backupPath)
+	copiedBytes := regexp.MustCompile(`(?m)^\w+copied_bytes_total (.*)$`)
+	readCopiedBytes := func() (values string) {
+		for index := range c.ListNodes(localcluster.RoleGateway) {
+			values += fmt.Sprintf("%s ", copiedBytes.Find(c.WaitForAnswer(index, http.MethodGet, "/metrics", nil).Body))
+		}
+		return values
+	}
+	before := readCopiedBytes()
+	command := c.NewCommand("recover", "--cluster-file", c.Manifest().ClusterFile)
+	c.Require(command.Start())
+	c.WaitUntil(func() error {
+		if readCopiedBytes() == before {
+			return errors.New("the verification has not begun")
+		}
+		return nil
+	})
+	c.ApplyToNodes(c.KillNode, holders...)
+	_ = command.Wait() // The exit code is 8, unless the verification has finished.
+	if response, err := c.SendRequest(0, http.MethodGet, getFilePath(file), nil); err != nil || response.StatusCode == http.StatusNotFound {
+		t.Fatalf("the read of the acknowledged file returned status %d and %v; expected 503", response.StatusCode, err)
+	}
+	c.ApplyToNodes(c.StartNode, holders...)
+	c.waitForRunningPeers()
+	c.runRecover(cliutil.ExitSuccess)
+	c.WaitForHolders(file, "online", len(holders))
+}
