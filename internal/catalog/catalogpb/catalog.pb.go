@@ -405,8 +405,10 @@ type FileRecord struct {
 	IsReacknowledged bool `protobuf:"varint,43,opt,name=is_reacknowledged,json=isReacknowledged,proto3" json:"is_reacknowledged,omitempty"`
 	// ShardMeta.generation_base at the last acknowledgement that may have followed a delete in a lost history, or zero.
 	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The volume and generation of the last upload that was to replace this committed generation. It needs catalog version 3.
+	Replacement   *FileRecord `protobuf:"bytes,70,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -507,6 +509,13 @@ func (x *FileRecord) GetAcknowledgement() uint64 {
 		return x.Acknowledgement
 	}
 	return 0
+}
+
+func (x *FileRecord) GetReplacement() *FileRecord {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
 }
 
 type VolumeRecord struct {
@@ -1123,7 +1132,7 @@ type BeginUpload struct {
 	// need catalog version 2. Without them, every holder gets a slot.
 	OfflinePeerIds []uint64 `protobuf:"fixed64,5,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
 	TargetCount    uint32   `protobuf:"varint,6,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	// A committed generation that its holders refuse, because a lost history deleted it. The file then moves to volume_id.
+	// A committed generation that its holders refuse, because a lost history deleted it. The upload then writes a replacement.
 	// It needs catalog version 3.
 	Refused       *wire.FileVersion `protobuf:"bytes,20,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2196,7 +2205,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\x88\x04\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xc8\x04\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -2211,7 +2220,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11reference_version\x18\a \x01(\x04R\x10referenceVersion\x12#\n" +
 	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\x12+\n" +
 	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\x12(\n" +
-	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"Y\n" +
+	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\x12>\n" +
+	"\vreplacement\x18F \x01(\v2\x1c.holdfast.catalog.FileRecordR\vreplacement\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -2427,36 +2437,37 @@ var file_catalog_catalog_proto_goTypes = []any{
 var file_catalog_catalog_proto_depIdxs = []int32{
 	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
 	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	6,  // 2: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	9,  // 3: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	10, // 4: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	11, // 5: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	12, // 6: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	13, // 7: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	14, // 8: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	17, // 9: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	24, // 10: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	25, // 11: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	26, // 12: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	8,  // 13: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	15, // 14: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	16, // 15: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	27, // 16: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	7,  // 17: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	28, // 18: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	28, // 19: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 20: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 21: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 22: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	29, // 23: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	30, // 24: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 25: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	31, // 26: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 2: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	6,  // 3: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	9,  // 4: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	10, // 5: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	11, // 6: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	12, // 7: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	13, // 8: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	14, // 9: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	17, // 10: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	24, // 11: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	25, // 12: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	26, // 13: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	8,  // 14: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	15, // 15: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	16, // 16: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	27, // 17: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	7,  // 18: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	28, // 19: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	28, // 20: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 21: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 22: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 23: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	29, // 24: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	30, // 25: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 26: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	31, // 27: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
