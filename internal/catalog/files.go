@@ -71,8 +71,18 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 	t.recoverUnconfirmedCopy(command.FileId)
 	file := t.readFile(command.FileId)
 	if HasGeneration(file) {
-		return Result{File: file}
+		return t.beginReplacement(command, file)
 	}
+	result := t.issueGeneration(command, file, nil)
+	if result.Err == nil {
+		t.write(makeFileKey(command.FileId), result.File)
+	}
+	return result
+}
+
+// issueGeneration returns the pending record that follows file, which has no generation. copyPeerIDs have the content in
+// a third volume, so they take slots too.
+func (t *shardTransaction) issueGeneration(command *catalogpb.BeginUpload, file *catalogpb.FileRecord, copyPeerIDs []uint64) Result {
 	volumeID := command.VolumeId
 	// previousPeerIDs are the holders that have yet to remove the content's last generation.
 	var previousPeerIDs []uint64
@@ -100,6 +110,7 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		}
 	}
 	volume := t.editVolume(volumeID)
+	previousPeerIDs = append(previousPeerIDs, copyPeerIDs...)
 	for _, peerID := range previousPeerIDs {
 		if volume.FindPeer(peerID) == nil {
 			volume.addHolder(peerID, HolderActive).Unreserved = volume.ListFiles()
@@ -113,7 +124,6 @@ func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
 		Generation: volume.LastGeneration, SealedSize: command.SealedSize,
 	}
-	t.write(makeFileKey(command.FileId), file)
 	t.write(makeKey(prefixManifest, volumeID, file.Generation),
 		&wire.FileEntry{FileId: command.FileId, Generation: file.Generation, SealedSize: file.SealedSize})
 	return Result{File: file}
@@ -138,6 +148,10 @@ func (t *shardTransaction) createVolume(volumeID uint64, peerIDs []uint64) Resul
 
 func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result {
 	file := t.readFile(command.FileId)
+	var replaced *catalogpb.FileRecord
+	if pending := GetPendingReplacement(file, t.getVolume); pending != nil && pending.VolumeId == command.VolumeId {
+		file, replaced = pending, file
+	}
 	if !HasGeneration(file) || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
 		return reject(link.CodeAborted, "generation %d of volume %016x was aborted or deleted", command.Generation, command.VolumeId)
 	}
@@ -159,6 +173,9 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 		return reject(link.CodeAborted, "holders in %d churn groups have synced the file; expected %d", count, wire.AcknowledgementGroups)
 	}
 
+	if replaced != nil {
+		t.moveReferences(command.FileId, replaced, file)
+	}
 	volume, generation := t.editVolume(file.VolumeId), seqset.Of(file.Generation)
 	t.reacknowledgeFile(file)
 	if !t.hasCatalogVersion3() {
@@ -190,7 +207,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	t.markAcknowledged(file, wire.AcknowledgementGroups)
 	t.writeReference(command.FileId, file, command.Reference)
 	t.write(makeFileKey(command.FileId), file)
-	return Result{File: file, Changed: created}
+	return Result{File: file, Changed: created && replaced == nil}
 }
 
 // addReference acknowledges a file without an upload, so one holder with a copy suffices.
@@ -213,7 +230,12 @@ func (t *shardTransaction) writeReference(fileID []byte, file *catalogpb.FileRec
 func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
 	if volume := t.getVolume(command.VolumeId); volume != nil && volume.Pending.Contains(command.Generation) {
 		fileID := t.readManifestEntry(command.VolumeId, command.Generation).FileId
-		t.killFile(fileID, t.readFile(fileID))
+		file := t.readFile(fileID)
+		if file.Replacement != nil && file.Replacement.VolumeId == command.VolumeId {
+			t.editVolume(command.VolumeId).killGeneration(command.Generation)
+			return
+		}
+		t.killFile(fileID, file)
 		if t.hasCatalogVersion3() {
 			t.recoverUnconfirmedCopy(fileID)
 		}
@@ -263,8 +285,13 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 // deleteFile deletes a committed file that has no reference, and logs the delete for gateways.
 func (t *shardTransaction) deleteFile(fileID []byte, file *catalogpb.FileRecord) {
 	t.editVolume(file.VolumeId).addBytes(file.SealedSize, -1)
+	t.abortReplacement(fileID, file)
 	t.killFile(fileID, file)
 	t.recordDeleteMark(fileID, file)
+	t.logDelete(fileID, file)
+}
+
+func (t *shardTransaction) logDelete(fileID []byte, file *catalogpb.FileRecord) {
 	t.meta.DeleteCount++
 	t.write(makeKey(prefixDelete, t.meta.DeleteCount),
 		&wire.LocatedFile{VolumeId: file.VolumeId, File: &wire.FileEntry{FileId: fileID, Generation: file.Generation}})

@@ -89,7 +89,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		return
 	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
-	case t.mergeDuplicate(volume, entry, file, command.Merges[entry.Generation]):
+	case t.mergeDuplicate(volume, entry, file, command):
 		outcome.MergedCount++
 		return
 	case HasGeneration(file):
@@ -101,6 +101,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		outcome.DuplicateGenerations = append(outcome.DuplicateGenerations, entry.Generation)
 		return
 	}
+	t.transferRecoveredSlots(volume, entry.Generation, file, command)
 	file = &catalogpb.FileRecord{Acknowledgement: t.getListedAcknowledgement(command, entry.Generation)}
 	t.commitFoundFile(volume, entry, file)
 	t.addPendingMark(file)
@@ -121,8 +122,9 @@ func (t *shardTransaction) commitFoundFile(volume *Volume, entry *wire.FileEntry
 }
 
 // mergeDuplicate kills either file's committed generation or entry's, and keeps the file's references. It reports
-// whether merge, which may be nil, applies.
-func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord, merge *wire.Merge) bool {
+// whether command has a merge of entry that applies.
+func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord, command *wire.RecoverVolumeRequest) bool {
+	merge := command.Merges[entry.Generation]
 	if merge == nil || file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != merge.RecordedVolumeId || file.Generation != merge.RecordedGeneration {
 		return false
 	}
@@ -140,6 +142,7 @@ func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry,
 	default:
 		file.Acknowledgement = max(file.Acknowledgement, t.getFinalAcknowledgement())
 		t.deleteFile(entry.FileId, file)
+		t.transferRecoveredSlots(volume, entry.Generation, file, command)
 		t.commitFoundFile(volume, entry, file)
 	}
 	if t.hasCatalogVersion3() {

@@ -95,6 +95,7 @@ func (s *uploadSession) acknowledgeFile(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	s.revokeTombstonesOnGateways(ctx)
 	return nil
 }
 

@@ -183,6 +183,9 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	if err != nil {
 		return false, err
 	}
+	if s.isKnown {
+		s.revokeTombstonesOnGateways(ctx)
+	}
 	return result.GetCommitUpload().GetCreated(), nil
 }
 

@@ -31,6 +31,9 @@ func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeR
 		return nil, err
 	}
 	l.history.beginTerm(ctx)
+	if err := l.describePreviousHolders(request); err != nil {
+		return nil, err
+	}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
 	if err == nil && result.Recovery.RecoveredCount > 0 && !l.Shard.GetMeta().History.GetMayLackFiles() {
 		// The operator found the files before this leader did.

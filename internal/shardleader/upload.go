@@ -20,13 +20,21 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 	if err := l.expireRestoredSlots(ctx, request.FileId); err != nil {
 		return nil, err
 	}
+	refused, err := l.findRefusedGeneration(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	var file *catalogpb.FileRecord
-	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
+	write, err := l.prepareIntent(request, refused, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {
 		err = l.executeWrite(ctx, write)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if refused != nil && file.VolumeId != refused.VolumeId {
+		// The failed peers accept the replacement.
+		request.FailedPeerIds = nil
 	}
 	plan := l.planIntent(file, request.FailedPeerIds)
 	if !plan.isComplete() {
@@ -105,12 +113,16 @@ func (l *Leader) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 }
 
 // prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
-func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
+// refused is the result of findRefusedGeneration.
+func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
 	file, err := l.readFile(request.FileId)
 	if err != nil {
 		return preparedWrite{}, err
 	}
-	if catalog.HasGeneration(file) && l.isPublished(file) {
+	if pending := catalog.GetPendingReplacement(file, l.Shard.GetVolume); pending != nil {
+		file, refused = pending, nil
+	}
+	if refused == nil && catalog.HasGeneration(file) && l.isPublished(file) {
 		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return respond(file), nil }}, nil
 	}
 	var volume *openVolume
@@ -118,18 +130,14 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*c
 	if err != nil {
 		return preparedWrite{}, err
 	}
-	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id}
+	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, Refused: refused}
 	if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = volume.peerIDs
 	}
 	if l.HasCatalogVersion(wire.CatalogVersion2) {
 		command.TargetCount = l.Settings.Target
 		// Deleted content may return to its volume, whose holders need not be online.
-		for _, holder := range l.getVolume(file.VolumeId).Holders {
-			if !l.getClass(&holder).includes(classReliable) {
-				command.OfflinePeerIds = append(command.OfflinePeerIds, holder.PeerID)
-			}
-		}
+		command.OfflinePeerIds = l.appendOfflineHolders(l.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
 	}
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {

@@ -11,14 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/operator"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -177,9 +175,11 @@ func TestRestoreOfDeleteKeepsLaterAcknowledgement(t *testing.T) {
 			c.deleteByHash(file)
 			c.WaitForDiskCopies(file, missedCount)
 			newerPath := c.takeBackup()
+			// A holder with a tombstone would make the upload replace the generation.
+			c.ApplyToNodes(c.KillNode, holders[missedCount:]...)
 			c.restoreBackup(olderPath, holders[:missedCount]...)
 			c.Upload(file.Content)
-			c.restoreBackup(newerPath)
+			c.restoreBackup(newerPath, holders[missedCount:]...)
 			c.recoverAfterReopening(file)
 		})
 	}
@@ -246,21 +246,26 @@ func TestRecoverRemovesSoleCopyOfSupersededGeneration(t *testing.T) {
 }
 
 func TestUploadAfterUndoneDeleteReachesTarget(t *testing.T) {
-	const completionTimeout = 3 * time.Second
-	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(12) })
-	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	backupPath := c.takeBackup()
-	c.deleteByHash(file)
-	c.WaitForDiskCopies(file, 0)
-	c.restoreBackup(backupPath)
-	c.Upload(file.Content)
-	c.runRecover(cliutil.ExitSuccess)
-	symptom := clustertest.Poll(completionTimeout, func() error {
-		if copies := c.ListDiskCopies(file); len(copies) < len(holders) {
-			return fmt.Errorf("the file has %d copies; expected %d", len(copies), len(holders))
-		}
-		return nil
-	})
-	c.waitUntilReadable(file)
-	testutil.ExpectIntermittentFailure(t, "content whose delete a rollback undid gets only three copies if it is uploaded before recover", symptom)
+	for _, peerCount := range []int{6, 12} {
+		t.Run(fmt.Sprint(peerCount, " peers"), func(t *testing.T) {
+			c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(peerCount) })
+			content := clustertest.MakeContent(1000)
+			c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+			c.RequireStatus(http.StatusOK, http.MethodPut, photoPath, content)
+			file, holders := c.uploadToAll(content)
+			backupPath := c.takeBackup()
+			c.RequireStatus(http.StatusNoContent, http.MethodDelete, photoPath, nil)
+			c.deleteByHash(file)
+			c.WaitForDiskCopies(file, 0)
+			c.restoreBackup(backupPath)
+			c.Upload(file.Content)
+			c.runRecover(cliutil.ExitSuccess)
+			c.WaitForDiskCopies(file, len(holders))
+			c.RequireStatus(http.StatusOK, http.MethodGet, photoPath, nil)
+			// This recovery deletes the old generation, and finds the new one.
+			c.restoreBackup(backupPath)
+			c.runRecover(cliutil.ExitSuccess)
+			c.RequireStatus(http.StatusOK, http.MethodGet, photoPath, nil)
+		})
+	}
 }

@@ -13,10 +13,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
-// symptomTimeout bounds the wait for a known issue's symptom, whose absence fails no test.
+// symptomTimeout bounds the wait for a symptom that must not show.
 const symptomTimeout = 10 * time.Second
 
 // waitForSymptom returns the first error of findSymptom, or nil after symptomTimeout.
@@ -87,12 +86,14 @@ func TestCopyLimitOutlastsSecondRestore(t *testing.T) {
 	c.restoreBackup(backupPath)
 	c.runRecoverWithAnyExitCode()
 	c.ApplyToNodes(c.KillNode, slices.DeleteFunc(c.ListDiskCopies(file), func(name string) bool { return !c.IsNodeRunning(name) })[2:]...)
-	testutil.ExpectIntermittentFailure(t, "a second restore forgets the slots of offline holders, so repair passes the copy limit", waitForSymptom(func() error {
+	if err := waitForSymptom(func() error {
 		if copies := c.ListDiskCopies(file); len(copies) > target+spare {
 			return fmt.Errorf("the file has %d copies; expected at most %d", len(copies), target+spare)
 		}
 		return nil
-	}))
+	}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage(t *testing.T) {
@@ -110,10 +111,13 @@ func TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage(t *testing.T) {
 	c.waitForRunningPeers()
 	c.Upload(file.Content)
 	c.ApplyToNodes(c.KillNode, c.coordinators...)
-	testutil.ExpectIntermittentFailure(t, "an upload that recovers a copy is hidden if the coordinators stop at once", waitForSymptom(func() error {
-		if response, _ := c.SendRequest(0, http.MethodGet, getFilePath(file), nil); response.StatusCode == http.StatusServiceUnavailable {
-			return fmt.Errorf("the read got 503, with copies on %v", c.ListDiskCopies(file))
-		}
-		return nil
-	}))
+	for index := range c.ListNodes(localcluster.RoleGateway) {
+		c.WaitUntil(func() error {
+			response, err := c.SendRequest(index, http.MethodGet, getFilePath(file), nil)
+			if err == nil && response.StatusCode != http.StatusOK {
+				err = fmt.Errorf("gateway %d answered %d, with copies on %v", index, response.StatusCode, c.ListDiskCopies(file))
+			}
+			return err
+		})
+	}
 }

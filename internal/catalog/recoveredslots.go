@@ -1,0 +1,44 @@
+package catalog
+
+// An upload transfers the slots of the offline peers that have yet to remove the content from another volume. A second
+// rollback loses that, so recovery transfers them again.
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// transferRecoveredSlots precedes the commit of a found generation. previous is the file's record, without a generation.
+// As in an upload, at most the spare slots are transferred, so that dead copies never displace the target copies.
+func (t *shardTransaction) transferRecoveredSlots(volume *Volume, generation uint64, previous *catalogpb.FileRecord, command *wire.RecoverVolumeRequest) {
+	if command.TargetCount == 0 {
+		return
+	}
+	found := seqset.Of(generation)
+	for index := range volume.Holders {
+		// A holder that has only transferred slots got no copy in this volume.
+		if holder := &volume.Holders[index]; !holder.Unremoved.IsEmpty() && !holder.Unremoved.Intersect(volume.Live).IsEmpty() && holder.SelectReserved(volume.Live).IsEmpty() {
+			holder.Unreserved = holder.Unreserved.Union(found)
+		}
+	}
+	previousVolume := t.getVolume(previous.VolumeId)
+	if previousVolume == nil || previous.VolumeId == volume.ID {
+		return
+	}
+	freeCount := int(t.meta.CopyLimit) - int(command.TargetCount)
+	for _, peerID := range t.listRestoredSlots(previousVolume, previous.Generation) {
+		holder := volume.FindPeer(peerID)
+		if freeCount <= 0 || !slices.Contains(command.OfflinePeerIds, peerID) || holder != nil && !holder.Unreserved.Contains(generation) {
+			continue
+		}
+		if holder == nil {
+			holder = volume.addHolder(peerID, HolderActive)
+			holder.Unreserved = volume.ListFiles()
+		}
+		holder.Unreserved, holder.Unremoved = holder.Unreserved.Subtract(found), holder.Unremoved.Union(found)
+		freeCount--
+	}
+}
