@@ -721,8 +721,10 @@ type RecoveryProgress struct {
 	AreNamesRecovered  bool     `protobuf:"varint,4,opt,name=are_names_recovered,json=areNamesRecovered,proto3" json:"are_names_recovered,omitempty"`
 	// Only the leader sets it.
 	AreFilesRecovered bool `protobuf:"varint,5,opt,name=are_files_recovered,json=areFilesRecovered,proto3" json:"are_files_recovered,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Peers that a gateway has seen. A request that has them does not end the run. It needs catalog version 3.
+	SeenPeerIds   []uint64 `protobuf:"fixed64,20,rep,packed,name=seen_peer_ids,json=seenPeerIds,proto3" json:"seen_peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryProgress) Reset() {
@@ -790,6 +792,102 @@ func (x *RecoveryProgress) GetAreFilesRecovered() bool {
 	return false
 }
 
+func (x *RecoveryProgress) GetSeenPeerIds() []uint64 {
+	if x != nil {
+		return x.SeenPeerIds
+	}
+	return nil
+}
+
+type ListSeenPeersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterPeerId   uint64                 `protobuf:"fixed64,1,opt,name=after_peer_id,json=afterPeerId,proto3" json:"after_peer_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSeenPeersRequest) Reset() {
+	*x = ListSeenPeersRequest{}
+	mi := &file_wire_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSeenPeersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSeenPeersRequest) ProtoMessage() {}
+
+func (x *ListSeenPeersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSeenPeersRequest.ProtoReflect.Descriptor instead.
+func (*ListSeenPeersRequest) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListSeenPeersRequest) GetAfterPeerId() uint64 {
+	if x != nil {
+		return x.AfterPeerId
+	}
+	return 0
+}
+
+type ListSeenPeersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order. The last page is empty.
+	PeerIds       []uint64 `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSeenPeersResponse) Reset() {
+	*x = ListSeenPeersResponse{}
+	mi := &file_wire_history_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSeenPeersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSeenPeersResponse) ProtoMessage() {}
+
+func (x *ListSeenPeersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSeenPeersResponse.ProtoReflect.Descriptor instead.
+func (*ListSeenPeersResponse) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListSeenPeersResponse) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
 // PinFilesRequest gives committed files a hash reference.
 type PinFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +899,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[11]
+	mi := &file_wire_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +911,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[11]
+	mi := &file_wire_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +924,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{11}
+	return file_wire_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -856,7 +954,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[12]
+	mi := &file_wire_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +966,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[12]
+	mi := &file_wire_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +979,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{12}
+	return file_wire_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -952,13 +1050,18 @@ const file_wire_history_proto_rawDesc = "" +
 	"\acommand\"\x88\x01\n" +
 	"\rBeginRollback\x12C\n" +
 	"\rlost_position\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\flostPosition\x122\n" +
-	"\x15closes_public_buckets\x18\x02 \x01(\bR\x13closesPublicBuckets\"\xe4\x01\n" +
+	"\x15closes_public_buckets\x18\x02 \x01(\bR\x13closesPublicBuckets\"\x88\x02\n" +
 	"\x10RecoveryProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10rollback_time_ms\x18\x02 \x01(\x03R\x0erollbackTimeMs\x120\n" +
 	"\x14inventoried_peer_ids\x18\x03 \x03(\x06R\x12inventoriedPeerIds\x12.\n" +
 	"\x13are_names_recovered\x18\x04 \x01(\bR\x11areNamesRecovered\x12.\n" +
-	"\x13are_files_recovered\x18\x05 \x01(\bR\x11areFilesRecovered\"B\n" +
+	"\x13are_files_recovered\x18\x05 \x01(\bR\x11areFilesRecovered\x12\"\n" +
+	"\rseen_peer_ids\x18\x14 \x03(\x06R\vseenPeerIds\":\n" +
+	"\x14ListSeenPeersRequest\x12\"\n" +
+	"\rafter_peer_id\x18\x01 \x01(\x06R\vafterPeerId\"2\n" +
+	"\x15ListSeenPeersResponse\x12\x19\n" +
+	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\"B\n" +
 	"\x0fPinFilesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xad\x02\n" +
@@ -982,7 +1085,7 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_history_proto_goTypes = []any{
 	(*HistoryPosition)(nil),           // 0: holdfast.wire.HistoryPosition
 	(*WitnessFields)(nil),             // 1: holdfast.wire.WitnessFields
@@ -995,9 +1098,11 @@ var file_wire_history_proto_goTypes = []any{
 	(*HistoryCommand)(nil),            // 8: holdfast.wire.HistoryCommand
 	(*BeginRollback)(nil),             // 9: holdfast.wire.BeginRollback
 	(*RecoveryProgress)(nil),          // 10: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),           // 11: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),            // 12: holdfast.wire.RecoveryStatus
-	nil,                               // 13: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*ListSeenPeersRequest)(nil),      // 11: holdfast.wire.ListSeenPeersRequest
+	(*ListSeenPeersResponse)(nil),     // 12: holdfast.wire.ListSeenPeersResponse
+	(*PinFilesRequest)(nil),           // 13: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),            // 14: holdfast.wire.RecoveryStatus
+	nil,                               // 15: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WitnessFields.report:type_name -> holdfast.wire.WitnessReport
@@ -1005,10 +1110,10 @@ var file_wire_history_proto_depIdxs = []int32{
 	0,  // 2: holdfast.wire.TimedPosition.position:type_name -> holdfast.wire.HistoryPosition
 	9,  // 3: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
 	10, // 4: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	11, // 5: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	13, // 5: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
 	0,  // 6: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
 	7,  // 7: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	13, // 8: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	15, // 8: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1033,7 +1138,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
