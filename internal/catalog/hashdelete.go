@@ -42,6 +42,7 @@ func (t *shardTransaction) forgetHashDeletes() {
 // clearRecoveryTables removes the records that last for one recovery.
 func (t *shardTransaction) clearRecoveryTables() {
 	t.fail(t.batch.DeleteRange(makeKey(prefixInventoried), makeKey(prefixInventoried+1), nil))
+	t.fail(t.batch.DeleteRange(makeKey(prefixSeenPeer), makeKey(prefixSeenPeer+1), nil))
 	t.fail(scanRecords(t.batch, prefixHashDelete, func(key []byte, record *catalogpb.HashDeleteRecord) error {
 		if !hasBound(record) {
 			t.remove(key)

@@ -127,6 +127,9 @@ func (t *shardTransaction) recordRecoveryProgress(progress *wire.RecoveryProgres
 		for _, peerID := range progress.InventoriedPeerIds {
 			t.write(makeKey(prefixInventoried, peerID), &wire.Empty{})
 		}
+		for _, peerID := range progress.SeenPeerIds {
+			t.write(makeKey(prefixSeenPeer, peerID), &wire.Empty{})
+		}
 	}
 	return Result{}
 }

@@ -115,6 +115,7 @@ func New(config Config) *Hub {
 	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
+	wire.ListSeenPeers.Handle(config.ServerMux, h.log.listSeenPeers)
 	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
 	wire.ClaimIdentity.Handle(config.ServerMux, h.handleClaim)
 	wire.HandleProgramVersion(config.ServerMux)

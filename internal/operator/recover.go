@@ -178,6 +178,9 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 		return nil, err
 	}
 	peerIDs = r.selectInventoriedPeers(peerIDs)
+	if err := r.awaitSeenPeers(ctx, statuses, peerIDs); err != nil {
+		return nil, err
+	}
 	for shard, status := range statuses {
 		if err := r.finishShard(ctx, uint32(shard)); err != nil {
 			return nil, fmt.Errorf("finish the recovery of shard %d: %w", shard, err)

@@ -63,6 +63,13 @@ func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (s
 // FinishRecovery records the end of a run of holdfast recover, and the peers that it listed.
 func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgress) (*wire.RecoveryStatus, error) {
 	progress := &wire.RecoveryProgress{RollbackTimeMs: request.RollbackTimeMs, InventoriedPeerIds: request.InventoriedPeerIds, AreNamesRecovered: true}
+	if len(request.SeenPeerIds) > 0 {
+		if !l.HasCatalogVersion(wire.CatalogVersion3) {
+			return nil, link.Errorf(link.CodeUnavailable, "this coordinator has not learned of catalog version %d yet", wire.CatalogVersion3)
+		}
+		progress.SeenPeerIds, progress.AreNamesRecovered = request.SeenPeerIds, false
+		return &wire.RecoveryStatus{}, l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}})
+	}
 	if err := l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}}); err != nil {
 		return nil, err
 	}

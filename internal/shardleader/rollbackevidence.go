@@ -102,8 +102,11 @@ func (l *Leader) countAwaitedPeers(peerIDs []uint64) (int64, error) {
 
 func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64, expiredPeerIDs []uint64, err error) {
 	var isInventoried map[uint64]bool
+	var seenPeerIDs []uint64
 	err = l.Group.View(func(reader pebble.Reader) (err error) {
-		isInventoried, err = catalog.ReadInventoriedPeers(reader)
+		if isInventoried, err = catalog.ReadInventoriedPeers(reader); err == nil {
+			seenPeerIDs, err = catalog.ListSeenPeers(reader)
+		}
 		return err
 	})
 	if err != nil {
@@ -120,6 +123,12 @@ func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64,
 				expiredPeerIDs = append(expiredPeerIDs, peer.ID)
 			default:
 				unexpiredCount++
+			}
+		}
+		// A peer that the roster lacks would never expire.
+		for _, peerID := range seenPeerIDs {
+			if !isInventoried[peerID] && table.Find(peerID).Index < 0 {
+				expiredPeerIDs = append(expiredPeerIDs, peerID)
 			}
 		}
 	})

@@ -48,3 +48,25 @@ func TestRecoveryAwaitsHoldersThatLeaveDuringVerification(t *testing.T) {
 	c.runRecover(cliutil.ExitSuccess)
 	c.WaitForHolders(file, "online", len(holders))
 }
+
+func TestRecoveryAwaitsHoldersThatOnlyGatewaysKnow(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
+	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.waitForRunningPeers()
+	c.wipeCoordinators()
+	var credential struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", "1")
+	waitForStatus := func(expected int, awaitedCount int64, flags ...string) {
+		c.WaitUntil(func() error {
+			report := c.runRecoverWithAnyExitCode(flags...)
+			response, err := c.SendRequest(0, http.MethodGet, getFilePath(file), nil, "Authorization", "Bearer "+credential.Token)
+			if err == nil && (response.StatusCode != expected || report.PeersListed != 3 || report.AwaitedPeers != awaitedCount) {
+				err = fmt.Errorf("the file has status %d after %+v; expected %d, and %d awaited peers", response.StatusCode, report, expected, awaitedCount)
+			}
+			return err
+		})
+	}
+	waitForStatus(http.StatusServiceUnavailable, 3)
+	waitForStatus(http.StatusNotFound, 0, "--ignore-expired-peers")
+}
