@@ -120,6 +120,7 @@ func (t *shardTransaction) updateCopies(command *catalogpb.UpdateCopies) {
 		if volume := t.getVolume(update.VolumeId); volume != nil {
 			t.applyCopyUpdate(volume, update)
 			t.updateUnmarked(t.getVolume(volume.ID), update)
+			t.recordRefusals(t.getVolume(volume.ID), update)
 		}
 	}
 }

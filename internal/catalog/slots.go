@@ -79,7 +79,7 @@ func (t *shardTransaction) hasExcessSlot(volume *Volume, holder *Holder) bool {
 
 // giveSlots gives a holder the slots of files, under a placement number for which its peer accepts them.
 func (v *Volume) giveSlots(holder *Holder, files seqset.Set) {
-	holder.Unreserved = holder.Unreserved.Subtract(files)
+	holder.Unreserved, holder.Refused = holder.Unreserved.Subtract(files), holder.Refused.Subtract(files)
 	if holder.Fenced {
 		v.LastPlacement++
 		holder.Placement, holder.Fenced = v.LastPlacement, false

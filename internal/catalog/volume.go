@@ -43,6 +43,8 @@ type Holder struct {
 	Unreserved seqset.Set
 	// Unmarked is the live generations of whose last acknowledgement the peer may lack the mark.
 	Unmarked seqset.Set
+	// Refused is the part of Unreserved that the peer never accepts, because it has tombstones from a lost history.
+	Refused seqset.Set
 }
 
 // SelectReserved returns those of files of which the holder has a slot that it is not giving up.
@@ -168,6 +170,7 @@ func (v *Volume) killGeneration(generation uint64) {
 		holder.clearMissing(dead)
 		holder.Unremoved = holder.Unremoved.Union(dead.Subtract(holder.Unreserved))
 		holder.Unreserved, holder.Unmarked = holder.Unreserved.Subtract(dead), holder.Unmarked.Subtract(dead)
+		holder.Refused = holder.Refused.Subtract(dead)
 	}
 }
 
@@ -199,6 +202,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: []byte(holder.Missing), Owed: []byte(holder.Owed),
 			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved), Unreserved: []byte(holder.Unreserved), Unmarked: []byte(holder.Unmarked),
+			Refused: []byte(holder.Refused),
 		}
 	}
 	return record
@@ -216,7 +220,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
 			Missing: seqset.Set(holder.Missing), Owed: seqset.Set(holder.Owed),
 			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved), Unreserved: seqset.Set(holder.Unreserved),
-			Unmarked: seqset.Set(holder.Unmarked),
+			Unmarked: seqset.Set(holder.Unmarked), Refused: seqset.Set(holder.Refused),
 		}
 	}
 	return volume

@@ -76,7 +76,8 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring {
 			continue
 		}
-		if isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() {
+		// A peer that refuses files would be chosen for them again after its drop.
+		if isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() && (holder.Refused.IsEmpty() || peer.Releasing) {
 			plan.emptyHolders = append(plan.emptyHolders, holder)
 		} else if files := m.listUnusedSlots(state, holder); !files.IsEmpty() && m.canEvictUnusedSlots() {
 			plan.unusedSlots = append(plan.unusedSlots, unusedSlots{holder, files})

@@ -85,6 +85,10 @@ func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles 
 // runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
 // limit, does not keep the others from being copied.
 func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
+	if job.destination.PeerID != 0 {
+		l.adoptSourceMarks(ctx, job)
+		defer l.recordRefusals(ctx, job)
+	}
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
 		volume := l.getVolume(job.volumeID)

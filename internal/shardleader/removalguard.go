@@ -89,7 +89,7 @@ func (l *Leader) needsConfirmation(command *catalogpb.ShardCommand) bool {
 
 // mayHaveLostHistory reports whether a volume is older than this term.
 func (l *Leader) mayHaveLostHistory(volumeID uint64) bool {
-	return !l.history.hasBegunTerm() || wire.GetVolumeTag(volumeID) != wire.GetTermTag(l.history.termID)
+	return !l.history.hasBegunTerm() || !catalog.IsOfCurrentTerm(l.Shard.GetMeta(), volumeID)
 }
 
 func (l *Leader) mayHaveLostReferences(fileID []byte) bool {

@@ -96,7 +96,7 @@ func (m *maintenance) listReceivableFiles(volume *catalog.Volume, holder *catalo
 	}
 	files := holder.SelectReserved(holder.Missing).Subtract(m.listExcess(volume))
 	if !holder.Unreserved.IsEmpty() {
-		files = files.Union(holder.Unreserved.Intersect(m.listFilesWithFreeSlot(volume)))
+		files = files.Union(holder.Unreserved.Subtract(holder.Refused).Intersect(m.listFilesWithFreeSlot(volume)))
 	}
 	return files
 }

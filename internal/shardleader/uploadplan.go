@@ -261,7 +261,7 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 func findHolderWithoutSlot(table *roster.Table, volume *catalog.Volume, generation uint64, isUseful func(policy.PeerIndex) bool) (policy.PeerIndex, bool) {
 	for _, holder := range volume.Holders {
 		peer := table.Find(holder.PeerID)
-		if holder.Unreserved.Contains(generation) && classifyHolder(&holder, peer).includes(classReliable) && peer.Accepting && isUseful(peer.Index) {
+		if holder.Unreserved.Subtract(holder.Refused).Contains(generation) && classifyHolder(&holder, peer).includes(classReliable) && peer.Accepting && isUseful(peer.Index) {
 			return peer.Index, true
 		}
 	}

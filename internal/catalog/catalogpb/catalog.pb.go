@@ -655,6 +655,7 @@ type HolderRecord struct {
 	Unreserved    []byte                 `protobuf:"bytes,9,opt,name=unreserved,proto3" json:"unreserved,omitempty"`
 	Fenced        bool                   `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	Unmarked      []byte                 `protobuf:"bytes,11,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	Refused       []byte                 `protobuf:"bytes,20,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +763,13 @@ func (x *HolderRecord) GetFenced() bool {
 func (x *HolderRecord) GetUnmarked() []byte {
 	if x != nil {
 		return x.Unmarked
+	}
+	return nil
+}
+
+func (x *HolderRecord) GetRefused() []byte {
+	if x != nil {
+		return x.Refused
 	}
 	return nil
 }
@@ -1809,7 +1817,9 @@ type CopyUpdate struct {
 	// Acknowledged generations whose mark the peer did not store. It needs catalog version 3.
 	Unmarked []byte `protobuf:"bytes,20,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
 	// By generation, the acknowledgement of each mark that the peer has stored. It needs catalog version 3.
-	Marks         map[uint64]uint64 `protobuf:"bytes,21,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Marks map[uint64]uint64 `protobuf:"bytes,21,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Live generations of which the peer lists a tombstone. It needs catalog version 3.
+	Refused       []byte `protobuf:"bytes,22,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1941,13 @@ func (x *CopyUpdate) GetUnmarked() []byte {
 func (x *CopyUpdate) GetMarks() map[uint64]uint64 {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *CopyUpdate) GetRefused() []byte {
+	if x != nil {
+		return x.Refused
 	}
 	return nil
 }
@@ -2240,7 +2257,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinherited\"\xb1\x02\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\"\xcb\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -2255,7 +2272,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"unreserved\x12\x16\n" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
-	"\bunmarked\x18\v \x01(\fR\bunmarked\"\xb3\b\n" +
+	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\xb3\b\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2349,7 +2367,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fUpdateCopies\x126\n" +
 	"\aupdates\x18\x01 \x03(\v2\x1c.holdfast.catalog.CopyUpdateR\aupdates\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x12)\n" +
-	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xc1\x03\n" +
+	"\x10completion_bytes\x18\x03 \x01(\x03R\x0fcompletionBytes\"\xdb\x03\n" +
 	"\n" +
 	"CopyUpdate\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
@@ -2365,7 +2383,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	" \x01(\fR\aevicted\x12\x1a\n" +
 	"\bverified\x18\v \x01(\fR\bverified\x12\x1a\n" +
 	"\bunmarked\x18\x14 \x01(\fR\bunmarked\x12=\n" +
-	"\x05marks\x18\x15 \x03(\v2'.holdfast.catalog.CopyUpdate.MarksEntryR\x05marks\x1a8\n" +
+	"\x05marks\x18\x15 \x03(\v2'.holdfast.catalog.CopyUpdate.MarksEntryR\x05marks\x12\x18\n" +
+	"\arefused\x18\x16 \x01(\fR\arefused\x1a8\n" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
