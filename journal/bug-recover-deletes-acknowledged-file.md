@@ -30,7 +30,7 @@ unknown again, and `recover` records it. Deletes that follow the rollback carry 
 
 A second model tester found that a copied name kept a file of which no copy existed, under a generation that its holders refuse, so that it could not be uploaded again.
 Deleting such a record once every recorded holder lacks the file was tried and undone: a third tester lost every copy that way, on holders that a second restore had forgotten, and got 404
-while the holders' drives were away (`TestTombstonesKeepNamedFileThatNoRecordedHolderHas`). The fix left to try gives an upload a new generation when no holder has the old one.
+while the holders' drives were away (`TestTombstonesKeepNamedFileThatNoRecordedHolderHas`). An upload now [replaces that generation](bug-refused-generation.md).
 
 | Rejected | Reason |
 | --- | --- |
@@ -48,5 +48,3 @@ a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer.
 A deleted file stays if it had a number and fewer than two holders have the delete's. One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
 
 A mark was at first sent once, and without a requirement. [A later fix](bug-copies-without-marks.md) changed that, and the costs above.
-
-Content that is uploaded again before `recover` keeps its generation, so it gets three copies and not `target`, or 503 in a cluster with too few other peers. So does a kept file without a copy (`TestUploadAfterUndoneDeleteReachesTarget`, an expected failure).

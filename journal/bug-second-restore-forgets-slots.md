@@ -1,4 +1,4 @@
-# A second restore forgets the slots of offline holders (open)
+# A second restore forgot the slots of offline holders
 
 **Found by** a model tester, with real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Such an upload goes to [another volume](bug-upload-covers-forgotten-generation.md), and only the catalog knows that the old holders keep slots there. The second `recover` records the file without them.
 
-**Not fixed.** `recover` would have to transfer the slots too. The transfer at the upload stays, because without it one offline holder refuses the upload after any restore.
+**Fix.** When `recover` records a file whose record names another volume, it transfers the slots of the offline holders that have yet to remove it there. As in an upload, those are at most `spare`,
+so that dead copies never displace the target copies. Such a holder gets no slot of the volume's other files.
 
-**Test.** `TestCopyLimitOutlastsSecondRestore`, an expected failure.
+**Tests.** `TestCopyLimitOutlastsSecondRestore` in `internal/e2e/recovery`, and `TestRecoveryTransfersSlotsOfOfflineHolders` in `internal/catalog`.
+`TestSlotsOfUnknownGenerationAreNotTransferred` covers the upload's refusal for a generation that no order removes.
+
+**Cost.** The leader reads the record of each recovered file once more. If such a holder got a real copy in the lost history, that is evicted when it returns, after another was verified.

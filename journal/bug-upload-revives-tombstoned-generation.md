@@ -15,6 +15,8 @@ that is committed after its request has timed out.
 
 **Cost.** Each such upload makes the gateways reload and check the shard's tombstones. No format changes.
 
-**Still open.** The upload does not wait for the gateways, so the tombstone stays if the coordinators stop before a gateway's next lease renewal and check
-(`TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage`, an expected failure).
+**Second fix.** A model tester stopped the coordinators right after the upload, before the gateways' next lease renewal. So a gateway that has or had a tombstone of the generation now asks
+every registered gateway to check and sync its own before it acknowledges known content (`TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage`). It waits up to 1.5 s for them. One that does not answer gives 503 for the file
+until it reaches the leader.
+
 The recovered file is known content, so its upload writes copies in three churn groups, not `target` copies.

@@ -105,3 +105,18 @@ func TestSlotsOfUnknownGenerationAreNotTransferred(t *testing.T) {
 		t.Fatalf("the upload returned %v; expected %v", err, link.CodeUnavailable)
 	}
 }
+
+func TestDeleteDuringUploadFromEarlierTermLeavesNoBound(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	s.restore(s.advanceClock())
+	s.beginTerm()
+	s.uploadAndDelete(1, 0)
+	pending := s.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: s.volumeIDs[len(s.volumeIDs)-1]}).File
+	s.beginTerm()
+	requireSuccess(t, s.execute(&catalogpb.RemoveReference{FileId: makeFileID(1)}).Err)
+	requireSuccess(t, acknowledgementPaths["upload"](s, pending).Err)
+	if bound, err := ReadDeleteBound(s.db, makeFileID(1)); err != nil || bound == nil || bound.Generation >= pending.Generation {
+		t.Fatalf("ReadDeleteBound returned %v and %v; expected the first delete's bound, below generation %d", bound, err, pending.Generation)
+	}
+}
