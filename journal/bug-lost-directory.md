@@ -19,4 +19,4 @@ Gateways do not keep buckets' settings, so nothing can tell whether a public buc
 **Tests.** `TestRootGroupAdoptsLostRevocations` in `internal/catalog`; `TestOneDirectoryWinsAfterOldDisks` and `TestRestoreKeepsRevocationsAndClosesBuckets` in `internal/e2e/rollback`.
 
 **Costs and limits.** Public buckets must be opened again after every restore or rollback. The directory grows by one access key for each revoked credential. A revocation is still undone if no gateway's
-disk has it, and so is a credential's from before catalog version 3, unless a gateway of the backup's epoch answers `restore` (`TestRestoreKeepsRevocationsOfEarlierCatalogVersions`).
+disk and [no peer](bug-revocation-returns.md) has it, and so is a credential's from before catalog version 3, unless a gateway of the backup's epoch answers `restore` (`TestRestoreKeepsRevocationsOfEarlierCatalogVersions`).

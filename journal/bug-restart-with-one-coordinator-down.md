@@ -10,8 +10,13 @@ is on no disk. The token ends at another start, at a survey from an earlier rele
 At first only a replica that had caught up asked for a token, and a second tester stopped the catalog with two restarts within a second. A start whose token was confirmed now asks too.
 
 **Not fixed.** After a crash or a power loss, or if both running voters restart together, a current disk and an old one look the same to everything that runs. Resuming would risk
-acknowledged commits, so the group waits for the third voter or `--trust-disk`. The same holds for a stop between the issuer's confirmation and its arrival. Groups of five get no token, because a start need not survey any particular voter.
+acknowledged commits, so the group waits for the third voter or `--trust-disk`. Groups of five get no token, because a start need not survey any particular voter.
 A start with `--trust-disk` that reaches the issuer neither by survey nor by message leaves the token valid; it matters only if the disk of the earlier stop is then put back.
+
+**Why no witness can end that wait.** Take voters A and B that start while C is silent, and two runs. In the first, all disks are current. In the second, A and C committed
+an upload, and A and the gateways then returned to a snapshot from before it, within the second before peers get a position. A, B, the gateways and the peers have the same positions in both, so any rule that resumes in the first resumes in the second.
+There the new leader overwrites the only copy of the commit when C returns, while waiting loses nothing. Witnesses could narrow that to such snapshots, at the price of the promise that one coordinator's old disk loses nothing; `--trust-disk` leaves that choice to the operator.
+Reads by hash need no such choice, and [continue](bug-gateway-restart-without-servers.md) after the power loss.
 
 **Test.** `TestHandover`; `CrashWithOneVoterDown` is the expected failure.
 

@@ -11,6 +11,4 @@
 
 **Cost.** A change gets 503 if its gateway stays behind the coordinator's directory for 3 s. `credentials revoke` fails while a registered gateway is down.
 
-**What remains.** A gateway that the command names can serve reads and uploads by hash until it learns of the revocation. A gateway whose disk lacks a
-revocation, and that restarts while it reaches only a server that missed it too, takes that server's word. A gateway that restarts while no other server runs
-still accepts no credential; peers would have to keep the directory's version to confirm it, which was not built.
+**What remains.** A gateway that the command names can serve reads and uploads by hash until it learns of the revocation. [Peers keep the revocations](bug-gateway-restart-without-servers.md) for gateways whose disks lack them.

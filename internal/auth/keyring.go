@@ -26,6 +26,8 @@ var (
 type Keyring struct {
 	authority   *identity.Authority
 	credentials atomic.Pointer[map[string]*Credential]
+	// unconfirmedCredentials apply while credentials is nil.
+	unconfirmedCredentials atomic.Pointer[map[string]*Credential]
 }
 
 // NewKeyring returns a Keyring that fails with ErrNotReady until SetDirectory is called.
@@ -33,11 +35,28 @@ func NewKeyring(authority *identity.Authority) *Keyring { return &Keyring{author
 
 // SetDirectory replaces all credentials with those of directory.
 func (k *Keyring) SetDirectory(directory *wire.Directory) {
+	k.credentials.Store(k.deriveCredentials(directory, false))
+}
+
+// SetUnconfirmedDirectory accepts the credentials of directory, which may be nil, for reads until SetDirectory is called.
+// The directory may lack newer credentials, so those still fail with ErrNotReady.
+func (k *Keyring) SetUnconfirmedDirectory(directory *wire.Directory) {
+	k.unconfirmedCredentials.Store(k.deriveCredentials(directory, true))
+}
+
+// HasCredentials reports whether any request can be authenticated.
+func (k *Keyring) HasCredentials() bool {
+	unconfirmed := k.unconfirmedCredentials.Load()
+	return k.credentials.Load() != nil || unconfirmed != nil && len(*unconfirmed) > 0
+}
+
+func (k *Keyring) deriveCredentials(directory *wire.Directory, isUnconfirmed bool) *map[string]*Credential {
 	credentials := make(map[string]*Credential, len(directory.GetCredentials()))
 	for _, entry := range directory.GetCredentials() {
 		credentials[entry.AccessKey] = DeriveCredential(k.authority, entry)
+		credentials[entry.AccessKey].isUnconfirmed = isUnconfirmed
 	}
-	k.credentials.Store(&credentials)
+	return &credentials
 }
 
 // FindCredential returns the credential with an access key. It authenticates nothing: the caller must verify a
@@ -45,6 +64,9 @@ func (k *Keyring) SetDirectory(directory *wire.Directory) {
 func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 	credentials := k.credentials.Load()
 	if credentials == nil {
+		if unconfirmed := k.unconfirmedCredentials.Load(); unconfirmed != nil && (*unconfirmed)[accessKey] != nil {
+			return (*unconfirmed)[accessKey], nil
+		}
 		return nil, ErrNotReady
 	}
 	if credential := (*credentials)[accessKey]; credential != nil {

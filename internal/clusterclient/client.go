@@ -30,6 +30,9 @@ type Options struct {
 	// OnConfirmedDirectory, when set, is like OnDirectory, but receives a directory only after a coordinator quorum, or a
 	// server that kept running, has confirmed that it does not come from an old disk.
 	OnConfirmedDirectory func(*wire.Directory)
+	// AwaitsPeers, when set, delays the confirmations that may lack a revocation: one by a server without a quorum, and
+	// that of a restored epoch which the cache lacks.
+	AwaitsPeers func() bool
 	// Positions, when set, makes the client a witness of the shards' history, which reports as GatewayAddress.
 	Positions      *PositionStore
 	GatewayAddress string
@@ -48,6 +51,8 @@ type Client struct {
 	hasDirectory chan struct{}
 	groups       sync.Map // group ID to *group
 
+	// cachedEpoch is the epoch of the directory that New loaded, or zero.
+	cachedEpoch        uint32
 	confirmedDirectory atomic.Pointer[wire.Directory]
 	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
 	epochChanges chan struct{}
@@ -82,6 +87,7 @@ func New(options Options) *Client {
 	defer c.watchMutex.Unlock()
 	if options.CachePath != "" {
 		if directory, err := loadCache(options.CachePath); err == nil {
+			c.cachedEpoch = directory.Epoch
 			c.publishDirectory(directory)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			options.Logger.Warn("ignoring the cached directory", "error", err)

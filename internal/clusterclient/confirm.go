@@ -44,7 +44,10 @@ func (c *Client) keepConfirmed() {
 
 func (c *Client) confirmByQuorum() bool {
 	directory, err := c.readReconciledDirectory(c.GetDirectory())
-	return err == nil && c.confirmDirectory(directory)
+	if err != nil || directory.EpochTimeMs != 0 && directory.Epoch != c.cachedEpoch && c.awaitsPeers() {
+		return false
+	}
+	return c.confirmDirectory(directory)
 }
 
 // confirmByServers takes the newest directory of the servers that are confirmed themselves. A server whose directory is
@@ -52,7 +55,7 @@ func (c *Client) confirmByQuorum() bool {
 func (c *Client) confirmByServers() bool {
 	own := c.GetDirectory()
 	newest := c.findNewestDirectory(own, slices.Concat(own.GatewayAddresses, own.ListCoordinators()))
-	return newest != own && c.confirmDirectory(newest)
+	return newest != own && !c.awaitsPeers() && c.confirmDirectory(newest)
 }
 
 // findNewestDirectory returns own unless one of the servers has a confirmed directory of its epoch that is as new.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -65,6 +66,8 @@ type coordinator struct {
 	fillSemaphore *semaphore.Weighted
 	// confirmedReplicas maps a group's ID to a confirmedReplica, once this process has had a confirmed history of it.
 	confirmedReplicas sync.Map
+	// isolationTime is when this coordinator last reached no registered gateway, or nil.
+	isolationTime atomic.Pointer[time.Time]
 
 	mutex sync.RWMutex
 	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.

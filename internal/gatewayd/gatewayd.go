@@ -95,6 +95,9 @@ type daemon struct {
 	directoryChanges chan struct{}
 	isReady          atomic.Bool
 	instanceID       uint64
+	files            *gateway.Gateway
+	revocations      *revocationExchange
+	startTime        time.Time
 }
 
 // Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
@@ -150,13 +153,20 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
 	})
+	d.startTime, d.revocations = time.Now(), &revocationExchange{
+		key: config.Cluster.Key, address: config.AdvertiseAddress, peers: d.peers, getOwnRecord: d.newRecordSource(),
+		adoptRevocations: func(other *wire.Directory) { d.cluster.AdoptRevocations(other) },
+		flushes:          make(chan chan struct{}), offers: map[uint64]recordOffer{}, answered: map[uint64]bool{},
+	}
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
-		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger,
+		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger, AwaitsPeers: d.awaitsPeers,
 		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory, Positions: positions, GatewayAddress: config.AdvertiseAddress,
 	})
 	defer d.cluster.Close()
 	wire.GetConfirmedDirectory.Handle(mux, d.getConfirmedDirectory)
+	wire.GetStoredDirectory.Handle(mux, d.getStoredDirectory)
+	wire.FlushRevocations.Handle(mux, d.revocations.flushRevocations)
 	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
 
 	metrics := prometheus.NewRegistry()
@@ -166,6 +176,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		return err
 	}
 	defer files.Close()
+	d.files = files
 	files.RegisterHandlers(mux)
 	d.names = names.New(names.Config{
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
@@ -223,6 +234,8 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 		return nil
 	})
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
+	group.Go(func() error { d.revocations.run(ctx); return nil })
+	group.Go(func() error { d.followPeerEvidence(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)

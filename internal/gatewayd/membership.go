@@ -80,9 +80,9 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 		previousCount = onlineCount
 	}
 	if !d.isDirectoryConfirmed() {
-		d.config.Logger.Warn("the directory may be old; requests with credentials get 503 until a coordinator quorum or a running server confirms it")
+		d.config.Logger.Warn("the directory may be old; requests with credentials get 503 until a coordinator quorum, a running server or the peers confirm it")
 	}
-	for !d.config.PublicRead && !d.isDirectoryConfirmed() {
+	for !d.config.PublicRead && !d.keyring.HasCredentials() {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return
 		}

@@ -31,7 +31,10 @@ func (s *Session) RevokeCredential(ctx context.Context, accessKey string) error 
 		calls.Go(func() {
 			if !s.waitForRevocation(ctx, address, directory, accessKey) {
 				pending[index] = address
+				return
 			}
+			// The peers keep the revocation beyond the servers' disks. A gateway of an earlier release has no such method.
+			_, _ = wire.FlushRevocations.Call(ctx, s.pool.Get(address), &wire.Empty{})
 		})
 	}
 	calls.Wait()

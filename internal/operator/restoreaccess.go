@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,17 +17,10 @@ import (
 // answer, and with an epoch time above theirs and the backup's. The other gateways send their revocations when they
 // reach the new cluster.
 func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, backup *Backup, now time.Time) *wire.Directory {
-	answers := make([]*wire.Directory, len(directory.GatewayAddresses))
-	var calls sync.WaitGroup
-	for index, address := range directory.GatewayAddresses {
-		calls.Go(func() {
-			var err error
-			if answers[index], err = wire.GetConfirmedDirectory.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &wire.Empty{}); err != nil {
-				s.logger.Warn("a gateway did not list its revocations", "gateway", address, "error", err)
-			}
-		})
+	answers, failures := s.listGatewayDirectories(ctx, directory.GatewayAddresses, statusTimeout)
+	for address, err := range failures {
+		s.logger.Warn("a gateway did not list its revocations and numbers of copies", "gateway", address, "error", err)
 	}
-	calls.Wait()
 	merged := proto.CloneOf(directory)
 	merged.EpochTimeMs = advanceEpochTime(now.UnixMilli(), directory.EpochTimeMs)
 	for _, answer := range answers {

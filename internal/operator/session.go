@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
@@ -29,6 +30,9 @@ type Session struct {
 	logger  *slog.Logger
 	pool    *link.Pool
 	client  *clusterclient.Client
+	// gatewayQuery sets gatewayDirectories.
+	gatewayQuery       sync.Once
+	gatewayDirectories []*wire.Directory
 }
 
 // NewSession starts connecting to the cluster file's coordinators. logger receives progress.
@@ -69,11 +73,15 @@ func (s *Session) getShardLeader(shard uint32) link.Caller {
 	return s.getLeader(wire.GetShardGroup(shard))
 }
 
-// GetDirectory returns the first directory that a coordinator reports. It needs no quorum, and may be out of date.
+// GetDirectory returns the first directory that a coordinator reports. It needs no quorum, and may be out of date,
+// but is of no epoch that a gateway knows to be replaced.
 func (s *Session) GetDirectory(ctx context.Context) (*wire.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return s.client.WaitForDirectory(ctx)
+	if _, err := s.client.WaitForDirectory(ctx); err != nil {
+		return nil, err
+	}
+	return s.waitForLatestEpoch(ctx)
 }
 
 // UpdateDirectory commits a change, which may be empty, and returns the current directory.

@@ -185,7 +185,7 @@ func removePeerFiles(directory string) error {
 	if err := pack.Destroy(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{controlFileName, uplinkFileName, budgetFileName, positionsFileName, IdentityFileName, settingsFileName} {
+	for _, name := range []string{controlFileName, uplinkFileName, budgetFileName, positionsFileName, revocationsFileName, IdentityFileName, settingsFileName} {
 		leftovers, _ := fs.Glob(os.DirFS(directory), "."+name+".tmp*") // The pattern is valid.
 		for _, name := range append(leftovers, name) {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

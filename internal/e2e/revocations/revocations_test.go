@@ -17,7 +17,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -120,18 +119,35 @@ func TestConcurrentExpulsionsKeepLastHolder(t *testing.T) {
 	}
 }
 
-// Nothing that runs can tell the gateway whether its disk lacks a revocation.
 func TestRestartedGatewayServesFileWithoutCoordinators(t *testing.T) {
 	c := startCluster(t, 1)
 	file := c.Upload(clustertest.MakeContent(1000))
 	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), c.ListNodes(localcluster.RoleGateway))...)
 	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleGateway)...)
 	c.WaitUntil(func() error { _, err := c.SendRequest(0, http.MethodGet, "/healthz", nil); return err })
-	symptom := clustertest.Poll(10*time.Second, func() error { return c.CheckRead(file) })
-	if symptom != nil && !strings.Contains(symptom.Error(), "has not confirmed the cluster's credentials") {
-		t.Fatal(symptom)
+	c.WaitUntil(func() error { return c.CheckRead(file) })
+	response, err := c.SendRequest(0, http.MethodPut, "/v1/files", []byte("new"))
+	if c.Require(err); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(response.Body), "has not confirmed the cluster's credentials") {
+		t.Errorf("an upload has status %d: %s; expected 503 for the unconfirmed credentials", response.StatusCode, response.Body)
 	}
-	testutil.ExpectFailure(t, "a gateway that restarts while no other server runs accepts no credential", symptom)
+}
+
+func TestPeersShowRevocationToOldDiskWithoutCoordinators(t *testing.T) {
+	c := startCluster(t, 1)
+	file, curator, gateways := c.Upload(clustertest.MakeContent(1000)), createCredential(c), c.ListNodes(localcluster.RoleGateway)
+	restoreDisks := copyGatewayDisks(c, file)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
+	newer := createCredential(c)
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, gateways...)
+	c.WaitUntil(func() error { return c.CheckRead(file) })
+	for _, token := range []string{curator.Token, newer.Token} {
+		response, err := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+token)
+		if c.Require(err); response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("a revoked or newer token has status %d; expected 503", response.StatusCode)
+		}
+	}
 }
 
 // The only server that can confirm the gateway's old disk was paused during the revocation.
@@ -158,13 +174,7 @@ func TestOldDiskAndStaleCoordinatorKeepRevocation(t *testing.T) {
 	c.ApplyToNodes(c.KillNode, coordinators[:2]...)
 	c.ApplyToNodes(c.ResumeNode, coordinators[2])
 	c.ApplyToNodes(c.StartNode, gateways...)
-	var symptom error
-	_ = clustertest.Poll(10*time.Second, func() error {
-		if response, _ := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token); response.StatusCode != http.StatusOK {
-			return errors.New("the token is not accepted")
-		}
-		symptom = errors.New("the revoked token is accepted")
-		return nil
-	})
-	testutil.ExpectIntermittentFailure(t, "a gateway with an old disk trusts a coordinator that missed a revocation", symptom)
+	if response := c.WaitForAnswer(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token); response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("the revoked token has status %d; expected 401", response.StatusCode)
+	}
 }

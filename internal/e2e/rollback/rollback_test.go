@@ -189,6 +189,7 @@ func TestElectionAwaitsNoGateway(t *testing.T) {
 
 func TestDiskFromBeforeRestoreIsRefused(t *testing.T) {
 	c := startCluster(t, 1, 1)
+	address := c.Client().GetDirectory().CoordinatorAddresses[0]
 	restoreOldDisk := c.copyCoordinatorDisks()
 	c.restoreBackup(c.takeBackup())
 	c.RequireStatus(http.StatusOK, http.MethodPut, copyPath+"?copy_from=family/original", nil)
@@ -197,7 +198,10 @@ func TestDiskFromBeforeRestoreIsRefused(t *testing.T) {
 
 	restoreOldDisk()
 	c.ApplyToNodes(c.StartNode, c.coordinators...)
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "list") // The old disk leads.
+	c.WaitUntil(func() error { // The old disk leads.
+		_, err := wire.UpdateDirectory.Call(t.Context(), c.GetPool().Get(address), &wire.UpdateDirectoryRequest{})
+		return err
+	})
 	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
 
 	restoreCurrentDisk()

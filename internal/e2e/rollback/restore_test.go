@@ -3,17 +3,17 @@
 package rollback
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -27,31 +27,48 @@ func TestRestoreKeepsRevocationThatNoGatewayHas(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, c.gateways...)
 	c.waitForStatus(http.StatusOK, 0, originalPath)
 
-	var symptom error
-	switch response := c.WaitForAnswer(0, http.MethodGet, originalPath, nil, "Authorization", "Bearer "+revoked.Token); response.StatusCode {
-	case http.StatusOK:
-		symptom = errors.New("the revoked token works again")
-	case http.StatusUnauthorized:
-	default:
+	if response := c.WaitForAnswer(0, http.MethodGet, originalPath, nil, "Authorization", "Bearer "+revoked.Token); response.StatusCode != http.StatusUnauthorized {
 		t.Fatalf("a read with the revoked token has status %d, expected 401", response.StatusCode)
 	}
-	testutil.ExpectFailure(t, "A restore undoes a revocation that no gateway has on record", symptom)
+	c.WaitUntil(func() error {
+		directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+		if err == nil && !slices.Contains(directory.RevokedAccessKeys, revoked.AccessKey) {
+			return errors.New("the root group lacks the revocation")
+		}
+		return err
+	})
 }
 
 func TestOperatorCommandRefusesDiskFromBeforeRestore(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	restoreOldDisk := c.copyCoordinatorDisks()
 	c.restoreBackup(c.takeBackup())
-	created := c.createCredential("after the restore")
+	c.RequireStatus(http.StatusOK, http.MethodPut, copyPath+"?copy_from=family/original", nil) // The gateway follows the restore.
 	restoreOldDisk()
 	c.ApplyToNodes(c.StartNode, c.coordinators...)
 
-	var symptom error
 	result := c.RunCommand("credentials", "list", "--json", "--cluster-file", c.Manifest().ClusterFile)
-	if result.ExitCode == cliutil.ExitSuccess && !bytes.Contains(result.Output, []byte(created.AccessKey)) {
-		symptom = errors.New("credentials list answered from the replaced cluster's directory")
+	if result.ExitCode != cliutil.ExitUnavailable || !strings.Contains(result.Log+string(result.Output), "which a restore replaced") {
+		t.Errorf("credentials list exited with %d: %s%s; expected a refusal of the replaced epoch", result.ExitCode, result.Output, result.Log)
 	}
-	testutil.ExpectFailure(t, "An operator's command accepts a sole coordinator's disk from before a restore", symptom)
+}
+
+func TestRestoreTakesSettingsOfRestartedGateway(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	backupPath := c.takeBackup()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "raise", "--target", "4")
+	c.revokeCredential(c.createCredential("waits for the gateway"))
+	c.ApplyToNodes(c.KillNode, slices.Concat(c.coordinators, c.gateways)...)
+	c.ApplyToNodes(c.StartNode, c.gateways...)
+	c.WaitUntil(func() error { _, err := c.SendRequest(0, http.MethodGet, "/healthz", nil); return err })
+	c.restoreBackup(backupPath)
+	c.WaitUntil(func() error {
+		directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+		if err == nil && directory.Settings.Target != 4 {
+			t.Fatalf("the restored target is %d; expected 4", directory.Settings.Target)
+		}
+		return err
+	})
 }
 
 var restoredTermPattern = regexp.MustCompile(`"leadership acquired" group=0 term=(\d{13,})`)

@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// startGatewayForTwo returns the address of a gateway that accepts only the first two connections.
+func (c *testCluster) startGatewayForTwo() string {
+	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
+	testutil.RequireNoError(c.t, err)
+	mux, stopped := link.NewMux(), make(chan struct{})
+	wire.WatchPresence.Handle(mux, func(ctx context.Context, _ *wire.WatchPresenceRequest) (*wire.WatchPresenceResponse, error) {
+		syncutil.Sleep(ctx, 50*time.Millisecond)
+		return &wire.WatchPresenceResponse{Incarnation: 1, Snapshot: true, Settled: true}, nil
+	})
+	var connectionCount atomic.Int64
+	go func() {
+		defer close(stopped)
+		_ = link.Serve(c.t.Context(), listener, identity.NewAuthority(c.configs[0].Cluster.Key).NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
+			if connectionCount.Add(1) > 2 {
+				return link.Options{}, errors.New("the coordinator is cut off")
+			}
+			return link.Options{Handler: mux}, nil
+		})
+	}()
+	c.t.Cleanup(func() { <-stopped })
+	return listener.Addr().String()
+}
+
+func TestCoordinatorWithoutGatewaysLeadsNoGroup(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	third, addresses := c.configs[0], reserveAddresses(t, 4) // Blocks of another size would overlap.
+	third.DataDirectory, third.ListenAddress, third.MetricsAddress = t.TempDir(), addresses[0], addresses[1]
+	c.configs, c.settings.ShardCount, c.settings.ReplicaCount = append(c.configs, third), 3, 3
+	coordinators := []string{c.configs[0].ListenAddress, c.configs[1].ListenAddress, third.ListenAddress}
+	directory, err := wire.NewDirectory(coordinators, c.settings, &wire.Credential{AccessKey: identity.NewAccessKey(), Name: "test"})
+	testutil.RequireNoError(t, err)
+	c.start()
+	for _, address := range coordinators {
+		testutil.WaitUntil(t, "the coordinator has its replicas", func() bool {
+			_, err := wire.Bootstrap.Call(t.Context(), c.pool.Get(address), &wire.BootstrapRequest{Directory: directory})
+			return err == nil
+		})
+	}
+	c.waitForHealth(http.StatusOK)
+	countLeaders := func() (coordinatorCount, groupCount int) {
+		for _, address := range coordinators {
+			status, _ := wire.GetCoordinatorStatus.Call(t.Context(), c.pool.Get(address), &wire.Empty{})
+			led := slices.DeleteFunc(status.GetReplicas(), func(replica *wire.ReplicaStatus) bool { return !replica.IsLeader })
+			if len(led) > 0 && !status.WasIsolated {
+				coordinatorCount, groupCount = coordinatorCount+1, groupCount+len(led)
+			}
+		}
+		return coordinatorCount, groupCount
+	}
+	testutil.WaitUntil(t, "each coordinator leads a group", func() bool { count, _ := countLeaders(); return count == 3 })
+	request := &wire.UpdateDirectoryRequest{AddGateway: c.startGatewayForTwo()}
+	testutil.WaitUntil(t, "the gateway is registered", func() bool {
+		return slices.ContainsFunc(coordinators, func(address string) bool {
+			_, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(address), request)
+			return err == nil
+		})
+	})
+	testutil.WaitUntil(t, "the two coordinators that reach the gateway lead every group", func() bool {
+		coordinatorCount, groupCount := countLeaders()
+		return coordinatorCount <= 2 && groupCount == len(directory.Groups)
+	})
+}

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// GetLastTombstone returns the last tombstone on the gateway's disk, or nil if there is none or a write is in progress.
+// A disk that has it has the earlier ones too.
+func (g *Gateway) GetLastTombstone() *wire.Tombstone {
+	l := g.tombstones
+	if !l.fileMutex.TryLock() {
+		return nil
+	}
+	defer l.fileMutex.Unlock()
+	if l.fileRecordCount == 0 || l.unsyncedIndex == 0 {
+		return nil
+	}
+	records, nextIndex := l.listRecords(l.unsyncedIndex-1, 1)
+	if len(records) == 0 || nextIndex != l.unsyncedIndex {
+		return nil
+	}
+	key := records[0].Key
+	return &wire.Tombstone{Epoch: key.Epoch, FileId: key.FileID[:], VolumeId: key.VolumeID, Generation: records[0].Generation}
+}
+
+// HasTombstone reports whether the gateway's log covers a result of GetLastTombstone.
+func (g *Gateway) HasTombstone(tombstone *wire.Tombstone) bool {
+	id, err := crypt.ParseFileID(tombstone.FileId)
+	return err == nil && g.tombstones.getEntry(tombstoneKey{tombstone.Epoch, id, tombstone.VolumeId}).Generation >= tombstone.Generation
+}

@@ -1,0 +1,81 @@
+package gatewayd
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// sufficientPeerCount is the number of peers that every cluster with a file has had.
+	sufficientPeerCount = wire.AcknowledgementGroups
+	// A running peer dials a gateway again within a heartbeat interval or maxReconnectDelay, and connects within reconnectMargin.
+	maxReconnectDelay = 5 * time.Second
+	reconnectMargin   = time.Second
+	// absentPeerTimeout is how long further peers are awaited before fewer than sufficientPeerCount permit reads.
+	absentPeerTimeout    = 30 * time.Second
+	peerEvidenceInterval = 50 * time.Millisecond
+)
+
+// awaitsPeers reports whether peers may still show a revocation that the confirming servers lack.
+func (d *daemon) awaitsPeers() bool {
+	return d.revocations.getEvidence().answerCount < sufficientPeerCount && time.Since(d.startTime) < maxReconnectDelay+reconnectMargin
+}
+
+// permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
+func (e peerEvidence) permitsReads(directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
+	delay := absentPeerTimeout
+	if e.recordCount >= sufficientPeerCount {
+		delay = min(directory.GetSettings().GetHeartbeatInterval(), maxReconnectDelay) + reconnectMargin
+	}
+	// Earlier catalog versions do not list the revoked credentials.
+	return e.recordCount > 0 && time.Since(e.firstRecordTime) >= delay && directory.HasCatalogVersion(wire.CatalogVersion3) &&
+		e.epochTimeMs <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
+}
+
+// followPeerEvidence accepts credentials for reads while the peers permit it, until a server confirms the directory or ctx ends.
+func (d *daemon) followPeerEvidence(ctx context.Context) {
+	var accepted *wire.Directory
+	for !d.isDirectoryConfirmed() && syncutil.Sleep(ctx, peerEvidenceInterval) {
+		// The directory is read last, so that it has the revocations of the peers that were counted.
+		evidence, directory := d.revocations.getEvidence(), d.cluster.GetDirectory()
+		if !evidence.permitsReads(directory, d.files.HasTombstone) {
+			directory = nil
+		}
+		if directory != accepted {
+			if accepted == nil {
+				d.config.Logger.Warn("no server has confirmed the directory; the peers have, for reads only", "peers", evidence.recordCount)
+			}
+			accepted = directory
+			d.keyring.SetUnconfirmedDirectory(directory)
+		}
+	}
+}
+
+// newRecordSource returns the function revocationExchange.getOwnRecord.
+func (d *daemon) newRecordSource() func() *wire.RevocationRecord {
+	var lastTombstones map[string]*wire.TimedTombstone
+	return func() *wire.RevocationRecord {
+		directory, address := d.cluster.GetDirectory(), d.config.AdvertiseAddress
+		if directory == nil {
+			return nil
+		}
+		// A disk that may be old must not replace the record that shows it.
+		if last := d.files.GetLastTombstone(); last != nil && d.isDirectoryConfirmed() && !proto.Equal(last, lastTombstones[address].GetTombstone()) {
+			lastTombstones = map[string]*wire.TimedTombstone{address: {Tombstone: last, TimeMs: time.Now().UnixMilli()}}
+		}
+		return &wire.RevocationRecord{Directory: extractRevocations(directory), LastTombstones: lastTombstones}
+	}
+}
+
+func (d *daemon) getStoredDirectory(context.Context, *wire.Empty) (*wire.Directory, error) {
+	if directory := d.cluster.GetDirectory(); directory != nil {
+		return directory, nil
+	}
+	return nil, link.Errorf(link.CodeUnavailable, "gateway %s has no directory yet", d.config.AdvertiseAddress)
+}

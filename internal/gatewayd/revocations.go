@@ -1,0 +1,245 @@
+package gatewayd
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Every peer keeps an authenticated record of the revocations, which outlasts all servers' disks. A peer can withhold it
+// or show an old one, but cannot invent a revocation. A gateway merges each peer's record and its own directory, both ways.
+const (
+	exchangeTimeout       = 2 * time.Second
+	exchangeRetryInterval = 2 * time.Second
+	maxExchanges          = 64
+	maxExchangeAttempts   = 4
+	// Rounds are startupRoundInterval apart for startupPeriod.
+	roundInterval        = time.Second
+	startupRoundInterval = 50 * time.Millisecond
+	startupPeriod        = 10 * time.Second
+	// tombstoneWitnessCount peers get each round's last tombstone. The others get it when they connect.
+	tombstoneWitnessCount = 16
+	recordMACBytes        = 16
+)
+
+// revocationPeers is the part of hub.Hub that the exchange uses.
+type revocationPeers interface {
+	ListOnlinePeers() []uint64
+	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
+	IsLocal(peerID uint64) bool
+	Route(peerID uint64) link.Caller
+}
+
+// revocationExchange keeps the peers' records current, and collects what they show.
+type revocationExchange struct {
+	key     crypt.Key
+	address string
+	peers   revocationPeers
+	// getOwnRecord returns what this gateway contributes, or nil before its first directory.
+	getOwnRecord     func() *wire.RevocationRecord
+	adoptRevocations func(*wire.Directory)
+	// flushes receives channels, which are closed after the next round.
+	flushes chan chan struct{}
+
+	mutex    sync.Mutex
+	offers   map[uint64]recordOffer
+	answered map[uint64]bool
+	evidence peerEvidence
+}
+
+// recordOffer is the last exchange with a peer.
+type recordOffer struct {
+	bootID, connectionID uint64
+	record               *wire.RevocationRecord
+	// retryTime is zero unless it failed.
+	retryTime time.Time
+}
+
+// peerEvidence is what the peers have shown since the gateway's start.
+type peerEvidence struct {
+	// answerCount peers have answered, of which recordCount are of a release that keeps a record.
+	answerCount, recordCount int
+	firstRecordTime          time.Time
+	epochTimeMs              int64
+	// lastTombstone is this gateway's latest, or nil.
+	lastTombstone *wire.TimedTombstone
+}
+
+func computeRecordMAC(key crypt.Key, encoded []byte) []byte {
+	mac := key.Derive("revocation record v1", encoded)
+	return mac[:recordMACBytes]
+}
+
+func sealRecord(key crypt.Key, record *wire.RevocationRecord) ([]byte, error) {
+	encoded, err := proto.Marshal(record)
+	return append(computeRecordMAC(key, encoded), encoded...), err
+}
+
+// openRecord returns a record without content unless a gateway made sealed.
+func openRecord(key crypt.Key, sealed []byte) *wire.RevocationRecord {
+	mac, encoded := sealed[:min(len(sealed), recordMACBytes)], sealed[min(len(sealed), recordMACBytes):]
+	record := &wire.RevocationRecord{}
+	if !hmac.Equal(mac, computeRecordMAC(key, encoded)) || proto.Unmarshal(encoded, record) != nil || record.Directory == nil {
+		return &wire.RevocationRecord{Directory: extractRevocations(nil)}
+	}
+	return record
+}
+
+// extractRevocations returns the part of a directory, which may be nil, that peers keep.
+func extractRevocations(directory *wire.Directory) *wire.Directory {
+	return (&wire.Directory{CatalogVersion: wire.CatalogVersion3, EpochTimeMs: directory.GetEpochTimeMs()}).MergeRevocations(directory)
+}
+
+// mergeRecords returns stored with what own adds.
+func mergeRecords(stored, own *wire.RevocationRecord) *wire.RevocationRecord {
+	merged := &wire.RevocationRecord{Directory: proto.CloneOf(stored.Directory.MergeRevocations(own.Directory)), LastTombstones: map[string]*wire.TimedTombstone{}}
+	merged.Directory.EpochTimeMs = max(stored.Directory.EpochTimeMs, own.Directory.EpochTimeMs)
+	maps.Copy(merged.LastTombstones, stored.LastTombstones)
+	for address, last := range own.LastTombstones {
+		if !proto.Equal(last.Tombstone, stored.LastTombstones[address].GetTombstone()) {
+			merged.LastTombstones[address] = last
+		}
+	}
+	return merged
+}
+
+func (e *revocationExchange) getEvidence() peerEvidence {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.evidence
+}
+
+// run returns when ctx ends.
+func (e *revocationExchange) run(ctx context.Context) {
+	for startTime := time.Now(); ; {
+		interval := syncutil.GetTimeToTick(roundInterval)
+		if time.Since(startTime) < startupPeriod {
+			interval = startupRoundInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+			e.runRound(ctx)
+		case done := <-e.flushes:
+			e.runRound(ctx)
+			close(done)
+		}
+	}
+}
+
+func (e *revocationExchange) flushRevocations(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+	done := make(chan struct{})
+	select {
+	case e.flushes <- done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	return &wire.Empty{}, ctx.Err()
+}
+
+func (e *revocationExchange) runRound(ctx context.Context) {
+	own := e.getOwnRecord()
+	if own == nil {
+		return
+	}
+	var calls errgroup.Group
+	calls.SetLimit(maxExchanges)
+	// Most peers share an earlier record, so each is compared once.
+	hasSameRevocations := map[*wire.RevocationRecord]bool{}
+	selectedCount := 0
+	for rank, peerID := range e.peers.ListOnlinePeers() {
+		// A gateway may have no link of its own.
+		if rank >= sufficientPeerCount && !e.peers.IsLocal(peerID) {
+			continue
+		}
+		selectedCount++
+		isWitness := selectedCount <= tombstoneWitnessCount
+		_, report := e.peers.GetPeer(peerID)
+		e.mutex.Lock()
+		offer, hasOffer := e.offers[peerID]
+		e.mutex.Unlock()
+		if _, isKnown := hasSameRevocations[offer.record]; !isKnown {
+			hasSameRevocations[offer.record] = proto.Equal(offer.record.GetDirectory(), own.Directory)
+		}
+		next := recordOffer{bootID: report.GetBootId(), connectionID: report.GetConnectionId(), record: own}
+		isCurrent := hasSameRevocations[offer.record] && (!isWitness || proto.Equal(offer.record.LastTombstones[e.address], own.LastTombstones[e.address]))
+		if hasOffer && offer.bootID == next.bootID && offer.connectionID == next.connectionID && (isCurrent || time.Now().Before(offer.retryTime)) {
+			continue
+		}
+		calls.Go(func() error {
+			if err := e.exchangeRecord(ctx, peerID, own); err != nil {
+				next.record, next.retryTime = nil, time.Now().Add(exchangeRetryInterval)
+			}
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.offers[peerID] = next
+			return nil
+		})
+	}
+	_ = calls.Wait() // The calls return no error.
+}
+
+func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID uint64, own *wire.RevocationRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	request := &wire.ExchangeRevocationsRequest{}
+	for range maxExchangeAttempts {
+		response, err := wire.ExchangeRevocations.Call(ctx, e.peers.Route(peerID), request)
+		if link.GetCode(err) == link.CodeInvalid { // A peer of an earlier release has no such method.
+			e.countAnswer(peerID, nil)
+			return nil
+		}
+		if err != nil || len(request.Sealed) > 0 && bytes.Equal(response.Sealed, request.Sealed) {
+			return err
+		}
+		stored := openRecord(e.key, response.Sealed)
+		e.adoptRevocations(stored.Directory)
+		e.countAnswer(peerID, stored)
+		merged, digest := mergeRecords(stored, own), sha256.Sum256(response.Sealed)
+		if proto.Equal(merged, stored) {
+			return nil
+		}
+		request.ExpectedSha256 = digest[:]
+		if request.Sealed, err = sealRecord(e.key, merged); err != nil {
+			return err
+		}
+	}
+	return errors.New("other gateways keep replacing the peer's record")
+}
+
+// countAnswer follows the adoption of a record's revocations. stored is nil for a peer of an earlier release.
+func (e *revocationExchange) countAnswer(peerID uint64, stored *wire.RevocationRecord) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	evidence := &e.evidence
+	if !e.answered[peerID] {
+		e.answered[peerID] = true
+		if evidence.answerCount++; stored != nil {
+			if evidence.recordCount++; evidence.recordCount == 1 {
+				evidence.firstRecordTime = time.Now()
+			}
+		}
+	}
+	evidence.epochTimeMs = max(evidence.epochTimeMs, stored.GetDirectory().GetEpochTimeMs())
+	if last := stored.GetLastTombstones()[e.address]; last.GetTimeMs() > evidence.lastTombstone.GetTimeMs() {
+		evidence.lastTombstone = last
+	}
+}

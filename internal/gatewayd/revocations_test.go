@@ -1,0 +1,73 @@
+package gatewayd
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestPeerCannotInventRevocation(t *testing.T) {
+	key := crypt.Key{1}
+	record := &wire.RevocationRecord{Directory: extractRevocations(&wire.Directory{CatalogVersion: wire.CatalogVersion3, RevokedAccessKeys: []string{"a"}})}
+	sealed, err := sealRecord(key, record)
+	testutil.RequireNoError(t, err)
+	if opened := openRecord(key, sealed); !proto.Equal(opened, record) {
+		t.Errorf("the record is {%v}; expected {%v}", opened, record)
+	}
+	for index := range sealed {
+		changed := slices.Clone(sealed)
+		changed[index]++
+		for _, damaged := range [][]byte{changed, sealed[:index]} {
+			if opened := openRecord(key, damaged); len(opened.Directory.RevokedAccessKeys) > 0 {
+				t.Errorf("the damaged record %x opens as {%v}; expected no revocation", damaged, opened)
+			}
+		}
+	}
+}
+
+func TestMergedRecordLosesNothing(t *testing.T) {
+	makeRecord := func(name string, epochTimeMs int64) *wire.RevocationRecord {
+		return &wire.RevocationRecord{
+			Directory:      extractRevocations(&wire.Directory{CatalogVersion: wire.CatalogVersion3, EpochTimeMs: epochTimeMs, RevokedAccessKeys: []string{name}}),
+			LastTombstones: map[string]*wire.TimedTombstone{name: {Tombstone: &wire.Tombstone{Generation: 1}, TimeMs: 1}},
+		}
+	}
+	own := makeRecord("own", 1)
+	merged := mergeRecords(makeRecord("other", 2), own)
+	if len(merged.Directory.RevokedAccessKeys) != 2 || merged.Directory.EpochTimeMs != 2 || len(merged.LastTombstones) != 2 {
+		t.Errorf("the merged record is {%v}; expected both revocations and tombstones, and the later epoch", merged)
+	}
+	if repeated := mergeRecords(merged, own); !proto.Equal(repeated, merged) {
+		t.Errorf("a second merge gives {%v}; expected no change from {%v}", repeated, merged)
+	}
+}
+
+func TestPeerEvidencePermitsReads(t *testing.T) {
+	now, tombstone := time.Now(), &wire.TimedTombstone{Tombstone: &wire.Tombstone{Generation: 2}}
+	settledTime := now.Add(-maxReconnectDelay - reconnectMargin)
+	for name, test := range map[string]struct {
+		evidence       peerEvidence
+		catalogVersion uint32
+		expected       bool
+	}{
+		"three peers":             {peerEvidence{recordCount: 3, firstRecordTime: settledTime}, 3, true},
+		"more may connect":        {peerEvidence{recordCount: 3, firstRecordTime: now}, 3, false},
+		"two peers":               {peerEvidence{recordCount: 2, firstRecordTime: settledTime}, 3, false},
+		"one after the timeout":   {peerEvidence{recordCount: 1, firstRecordTime: now.Add(-absentPeerTimeout)}, 3, true},
+		"earlier releases":        {peerEvidence{answerCount: 9}, 3, false},
+		"earlier catalog version": {peerEvidence{recordCount: 3, firstRecordTime: settledTime}, 2, false},
+		"replaced epoch":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, epochTimeMs: 1}, 3, false},
+		"lost tombstone":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, lastTombstone: tombstone}, 3, false},
+	} {
+		directory := &wire.Directory{CatalogVersion: test.catalogVersion, Settings: wire.NewDefaultSettings()}
+		if actual := test.evidence.permitsReads(directory, func(*wire.Tombstone) bool { return false }); actual != test.expected {
+			t.Errorf("%s: permitsReads is %t; expected %t", name, actual, test.expected)
+		}
+	}
+}
