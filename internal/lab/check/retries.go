@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,12 +33,15 @@ type retriedChange struct {
 func (w *Workload) sendAttempt(change retriedChange, idempotencyKey string, gatewayIndex int) attempt {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
+	// The transport repeats a request that has an idempotency key, so a dial error does not show that none was sent.
+	var hasConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
 	sent := attempt{gatewayIndex: gatewayIndex, start: getTime()}
 	header := http.Header{"Authorization": {"Bearer " + w.options.Token}, "Idempotency-Key": {idempotencyKey}}
 	response, _, err := w.sendWithHeader(ctx, header, change.method, w.options.Gateways[gatewayIndex]+change.path, change.body) //nolint:bodyclose // sendWithHeader closes it.
 	if sent.end = getTime(); err == nil {
 		sent.status = response.StatusCode
-	} else if response == nil && isDialError(err) {
+	} else if !hasConnected.Load() {
 		sent.status = statusNotSent
 		return sent
 	}

@@ -168,6 +168,8 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 		return other != s && other.isPossible(start, end) && v.mayBeExpired(other.peer, start, end) && !v.wasDown(other.peer, start, end)
 	}):
 		return "copies dropped for another holder's return"
+	case v.hasMatchingFault(stopsService, start, end, func(fault *Fault) bool { return fault.Kind == faultReadErrors && fault.affects(s.peer) }):
+		return "copies evicted from peers that failed to read"
 	case f.mayBeUploadedAgain(start, end):
 		return "copies replaced by an upload of known content"
 	case (len(f.spans) > v.getCopyLimit() || len(f.puts) > 1) &&
