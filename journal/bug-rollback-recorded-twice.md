@@ -14,4 +14,4 @@ buckets again, and forgot the deletes since the first, so that `recover` brought
 The position with which a gateway renews its lease has the bases too, which covers one that was cut off without a restart, or is of an earlier release
 (`TestLateLeasePositionRepeatsNoRollback` in `internal/shardleader`).
 
-**Limit.** A position that a leader of an earlier release issued has no base, and can still cause the repetition.
+A position that a leader of an earlier release issued has no base. No such leader runs at catalog version 3, so it counts as preceding the rollback too; the same test shows that.

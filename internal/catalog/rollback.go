@@ -67,8 +67,9 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 	if position.TermId == 0 || position.Epoch != meta.Epoch || position.TermId == meta.History.GetTermId() {
 		return false, nil
 	}
-	// A lost history can have many terms, and a witness of any of them can return late.
-	if position.GenerationBase != 0 && position.GenerationBase < meta.ProvenRollbackBase {
+	// A lost history can have many terms, and a witness of any of them can return late. A position without a base is
+	// from a leader of an earlier release, which preceded catalog version 3.
+	if position.GenerationBase < meta.ProvenRollbackBase {
 		return false, nil
 	}
 	termEnd := &wrapperspb.UInt64Value{}

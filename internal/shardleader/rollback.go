@@ -125,7 +125,8 @@ func (h *historyMonitor) checkPosition(position *wire.HistoryPosition) (isChecke
 	if position.GetTermId() == 0 || position.TermId == h.termID {
 		return true, nil
 	}
-	if !h.HasCatalogVersion(wire.CatalogVersion3) {
+	// The root replica may lag behind the shard.
+	if !h.HasCatalogVersion(wire.CatalogVersion3) && h.Shard.GetMeta().CatalogVersion < wire.CatalogVersion3 {
 		position = &wire.HistoryPosition{Epoch: position.Epoch, TermId: position.TermId, ChangeCount: position.ChangeCount}
 	}
 	h.rollbackMutex.Lock()

@@ -320,6 +320,10 @@ func TestLateLeasePositionRepeatsNoRollback(t *testing.T) {
 		s.reportPosition("gateway", lost)
 		rollbackTimeMs := s.leader.Load().Shard.GetMeta().History.RollbackTimeMs
 		renewLease(leasePosition)
+		// A leader of an earlier release issued this one, in a third term of the lost history.
+		withoutBases, err := proto.Marshal(&wire.HistoryPosition{Epoch: lost.Epoch, TermId: lost.TermId + 1, ChangeCount: 1})
+		s.require(err)
+		renewLease(withoutBases)
 		if history := s.leader.Load().Shard.GetMeta().History; rollbackTimeMs == 0 || history.RollbackTimeMs != rollbackTimeMs {
 			s.t.Errorf("the history is {%v}; expected one rollback, at %d", history, rollbackTimeMs)
 		}
