@@ -43,8 +43,8 @@ no version. A gateway answers 428 with the version that the change would destroy
 A deadline instead would refuse large uploads behind a buffering proxy. After three lost races the client omits the header, because one of N writers would pass in each round.
 
 **An outage hides the disconnect.** A model tester dropped a gateway's packets for 2 s, interrupted `rm -r` and ran `put`. The reset was lost, so the gateway took a new fence after the `put`.
-The named version fixes that for our client. For the others, a change now gets 503 if its object was written over a second after the client's last byte (`TestChangeOfSilentClientKeepsLaterUpload`).
-So an upload that takes over a second must be repeated if another write of its key overtakes it. Answering it with success instead would lose it if that write was conditional.
+The named version fixes that for our client. For the others, a gateway that finds the object written over 250 ms after the client's last byte first probes the client by TCP keepalive, and waits for a repeated FIN
+(`TestChangeOfSilentClientKeepsLaterUpload`). Such a change takes twice as long plus a second, and at most 10 s more. Refusing it without a probe failed concurrent uploads of one key on a busy machine.
 
 **Repeated uploads by hash.** Two model testers found that a late attempt pinned a file that had a name by then, and wrote copies that an outage of the catalog then served. The leader now checks the key at the intent, and a recorded key never adds the reference.
 

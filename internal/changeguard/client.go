@@ -16,8 +16,6 @@ const (
 	maxAcknowledgementDelay = 200 * time.Millisecond
 	maxDisconnectWait       = time.Second
 	framePollInterval       = 200 * time.Microsecond
-	// silenceMargin lets concurrent writers of one key pass, and covers the gateways' clock offsets.
-	silenceMargin = time.Second
 )
 
 var errClientClosed = errors.New("the client has closed its connection")
@@ -36,6 +34,8 @@ type socketState struct {
 	receivedBytes uint64
 	// idleTime is the time since the latest data arrived.
 	idleTime, minRoundTrip time.Duration
+	// acknowledgementAge is the time since the latest TCP acknowledgement arrived.
+	acknowledgementAge time.Duration
 }
 
 type connectionKey struct{}
@@ -63,15 +63,6 @@ func CheckClient(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// GetSilence returns the period in which the request's client may have left unnoticed, because an outage can drop its
-// disconnect. The period starts silenceMargin after the latest data on its connection, and is empty if start is after end.
-func GetSilence(ctx context.Context) (start, end time.Time) {
-	connection, _ := ctx.Value(connectionKey{}).(Connection)
-	idleTime := inspectSocket(connection.Socket).idleTime
-	end = time.Now()
-	return end.Add(silenceMargin - idleTime), end
 }
 
 // WaitForDisconnect gives the disconnect of a client that has left time to arrive. After an outage TCP sends the

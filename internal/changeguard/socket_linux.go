@@ -26,7 +26,7 @@ func inspectSocket(socket net.Conn) (state socketState) {
 	if controlSocket(socket, func(fd int) {
 		// A FIN counts as a received byte, so the poll comes second.
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			state.receivedBytes = info.Bytes_received
+			state.receivedBytes, state.acknowledgementAge = info.Bytes_received, time.Duration(info.Last_ack_recv)*time.Millisecond
 			state.idleTime, state.minRoundTrip = time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Min_rtt)*time.Microsecond
 		}
 		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
@@ -45,4 +45,19 @@ func inspectSocket(socket net.Conn) (state socketState) {
 // sendAcknowledgement sends a delayed TCP acknowledgement now. After a failure the kernel sends it later.
 func sendAcknowledgement(socket net.Conn) {
 	_ = controlSocket(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+}
+
+// setKeepaliveInterval makes the kernel probe an idle socket that often, until restore is called. It needs the keepalives
+// that net.Listen enables, and fails only for a closed socket.
+func setKeepaliveInterval(socket net.Conn, interval time.Duration) (restore func()) {
+	swapSeconds := func(seconds int) (previous int) {
+		_ = controlSocket(socket, func(fd int) {
+			previous, _ = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, seconds)
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds)
+		})
+		return previous
+	}
+	previous := swapSeconds(int(interval / time.Second))
+	return func() { swapSeconds(previous) }
 }

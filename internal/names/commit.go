@@ -157,11 +157,15 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
 		changeguard.WaitForDisconnect(ctx)
 	}
+	name, hasProbed := Name{change.Bucket, change.Key}, false
 	checkVersion := func() error {
-		if !change.IsObjectChange() || change.Condition.GetIsAbsent() || change.Condition.GetIsEqual() || len(change.Condition.GetReference()) > 0 {
+		switch condition := change.Condition; {
+		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0 || hasProbed:
 			return nil
+		case changeguard.NeedsVersion(ctx):
+			return s.CheckVersion(ctx, name)
 		}
-		return s.CheckVersion(ctx, Name{change.Bucket, change.Key})
+		return s.checkSilence(ctx, name)
 	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
@@ -169,6 +173,13 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
 			return s.submitChange(ctx, shard, change)
 		})
+		if errors.Is(err, errWrittenInSilence) {
+			if probeErr := changeguard.ProbeClient(ctx); probeErr != nil {
+				return nil, fmt.Errorf("%w: %w, and %w", gateway.ErrUnavailable, err, probeErr)
+			}
+			hasProbed, startedAt = true, time.Now()
+			continue
+		}
 		switch result.GetStatus() {
 		case wire.NameResult_STATUS_OVERTAKEN:
 		case wire.NameResult_STATUS_BUCKET_INACTIVE:
@@ -179,7 +190,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			return result, err
 		}
 	}
-	return nil, newContentionError(Name{change.Bucket, change.Key})
+	return nil, newContentionError(name)
 }
 
 // cancelChange releases a reference in the background, unless a name has taken it. fileID is nil for a change without an object.

@@ -3,35 +3,50 @@ package names
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// CheckVersion fails if the name's current object may have been written after the request's client left: the client
-// names another version, or names none and has been silent since before that write. Every unconditional change calls it
-// before its commit. An earlier call only saves the work of a change that would be refused.
+// errWrittenInSilence means that an object was written after its change's client may have left.
+var errWrittenInSilence = errors.New("the object was written after the request arrived")
+
+// CheckVersion is changeguard.CheckVersion for the name's current object, if it has one. Every unconditional change
+// calls it before its commit. An earlier call only saves the work of a change that would be refused.
 func (s *Store) CheckVersion(ctx context.Context, name Name) error {
-	if start, end := changeguard.GetSilence(ctx); !changeguard.NeedsVersion(ctx) && start.After(end) {
+	if !changeguard.NeedsVersion(ctx) {
 		return nil
 	}
+	reference, err := s.readReference(ctx, name)
+	if reference == nil {
+		return err
+	}
+	return changeguard.CheckVersion(ctx, reference)
+}
+
+// checkSilence returns errWrittenInSilence, by the clock of the gateway that wrote the name's current object.
+func (s *Store) checkSilence(ctx context.Context, name Name) error {
+	if start, end := changeguard.GetSilence(ctx); start.After(end) {
+		return nil
+	}
+	reference, err := s.readReference(ctx, name)
+	if start, _ := changeguard.GetSilence(ctx); reference != nil && time.UnixMilli(wire.GetReferenceTime(reference)).After(start) {
+		return errWrittenInSilence
+	}
+	return err
+}
+
+// readReference returns nil if the name has no object, and with an error.
+func (s *Store) readReference(ctx context.Context, name Name) ([]byte, error) {
 	shard, err := s.findShard(ctx, name)
 	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
-		return err
+		return nil, err
 	}
 	object := &Object{}
-	if isFound, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key), object); !isFound || err != nil {
-		return err
+	if _, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key), object); err != nil {
+		return nil, err
 	}
-	if changeguard.NeedsVersion(ctx) {
-		return changeguard.CheckVersion(ctx, object.Reference)
-	}
-	start, end := changeguard.GetSilence(ctx)
-	if writtenAt := time.UnixMilli(wire.GetReferenceTime(object.Reference)); writtenAt.After(start) && writtenAt.Before(end) {
-		return fmt.Errorf("%w: %v was written after this request arrived, and is unchanged; repeat the request to replace it", gateway.ErrUnavailable, name)
-	}
-	return nil
+	return object.Reference, nil
 }

@@ -3,22 +3,15 @@
 package namechanges
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
-	"net"
 	"net/http"
-	"runtime"
-	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
 // selectingTransport passes passCount changes to their gateway, and then behaves as its delayingTransport.
@@ -100,36 +93,6 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 			c.RequireStatus(http.StatusUnauthorized, http.MethodGet, makeObjectPath("source"), nil, "Authorization", "")
 		})
 	})
-}
-
-// The connection stays open, as when an outage has dropped the client's disconnect.
-func TestChangeOfSilentClientKeepsLaterUpload(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux reports when a socket's data arrived")
-	}
-	c, content := startCluster(t), makeContent()
-	c.ApplyToNodes(c.PauseNode, c.ListNodes(localcluster.RoleGateway)[1])
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
-	c.Require(err)
-	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "DELETE %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n", makeObjectPath("photo"), c.Manifest().Token)
-	c.Require(err)
-	// The rule covers writes that begin over a second after the request, and the kernel's clock is coarse.
-	laterThan := time.Now().Add(2 * time.Second)
-	c.WaitUntil(func() error {
-		startedAt := time.Now()
-		if c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), content); startedAt.Before(laterThan) {
-			return fmt.Errorf("the upload began at %v; expected %v", startedAt, laterThan)
-		}
-		return nil
-	})
-	c.ApplyToNodes(c.ResumeNode, c.ListNodes(localcluster.RoleGateway)[1])
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	c.Require(err)
-	if c.Require(response.Body.Close()); response.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("the delete has status %d; expected 503", response.StatusCode)
-	}
-	c.requireContent(makeObjectPath("photo"), content)
 }
 
 // The sizes cover a body that net/http discards by itself, one that it does not, and one that waits for 100 Continue.

@@ -1,0 +1,44 @@
+package changeguard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+)
+
+// An outage can drop a client's disconnect, so an open socket does not show that the client still waits.
+const (
+	// silenceMargin spares most concurrent writers of one key the probe.
+	silenceMargin = 250 * time.Millisecond
+	// probeInterval is the least that Linux allows between keepalive probes.
+	probeInterval = time.Second
+	// maxProbeTime is the longest outage that a gateway's call to a shard outlasts.
+	maxProbeTime = 10 * time.Second
+)
+
+// GetSilence returns the period in which the request's client may have left unnoticed. It starts silenceMargin after the
+// latest data on the connection, and is empty if start is after end.
+func GetSilence(ctx context.Context) (start, end time.Time) {
+	connection, _ := ctx.Value(connectionKey{}).(Connection)
+	idleTime := inspectSocket(connection.Socket).idleTime
+	end = time.Now()
+	return end.Add(silenceMargin - idleTime), end
+}
+
+// ProbeClient returns an error unless the client's host acknowledges a keepalive probe, and no disconnect follows. A host
+// that has reset the connection answers with another reset. A lost FIN is sent again within the time that has passed since.
+func ProbeClient(ctx context.Context) error {
+	connection, _ := ctx.Value(connectionKey{}).(Connection)
+	duration := min(inspectSocket(connection.Socket).idleTime+probeInterval, maxProbeTime)
+	defer setKeepaliveInterval(connection.Socket, probeInterval)()
+	syncutil.Sleep(ctx, duration)
+	if err := CheckClient(ctx); err != nil {
+		return err
+	}
+	if inspectSocket(connection.Socket).acknowledgementAge > duration {
+		return fmt.Errorf("the client has acknowledged no probe in %v", duration)
+	}
+	return nil
+}
