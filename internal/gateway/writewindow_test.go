@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,6 +27,7 @@ func TestBackgroundWritesToASlowPeerDelayNoUpload(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Hour)
+		synctest.Wait() // Orders the finished writes' use of the field before its assignment.
 		g.writeBuffers = allBuffers
 	})
 }
