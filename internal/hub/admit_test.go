@@ -143,7 +143,7 @@ func TestNormalizeSpec(t *testing.T) {
 }
 
 func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
-	label := strings.Repeat("a", maxLabelBytes)
+	label := strings.Repeat("a", wire.MaxLabelBytes)
 	largest := &wire.PeerPresence{
 		PeerId: 1, Online: true, BootId: 1, ConnectionId: 1,
 		Spec: &wire.PeerSpec{

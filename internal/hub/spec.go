@@ -4,15 +4,12 @@ import (
 	"net"
 	"net/netip"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	maxLabelBytes  = 64
 	ipv4PrefixBits = 24
 	ipv6PrefixBits = 48
 )
@@ -22,10 +19,7 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 	if spec == nil {
 		return nil, link.Errorf(link.CodeInvalid, "spec is missing")
 	}
-	if err := validateLabel("name", spec.Name); err != nil {
-		return nil, err
-	}
-	if err := validateLabel("network", spec.Network); err != nil {
+	if err := spec.ValidateLabels(); err != nil {
 		return nil, err
 	}
 	switch minutes := spec.GetTimeZoneMinutes(); {
@@ -49,17 +43,6 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 		normalized.Network = formatPrefix(remoteAddress)
 	}
 	return normalized, nil
-}
-
-// validateLabel keeps control and invisible characters out of logs and terminals.
-func validateLabel(field, value string) error {
-	if len(value) > maxLabelBytes {
-		return link.Errorf(link.CodeInvalid, "%s has %d bytes; the limit is %d", field, len(value), maxLabelBytes)
-	}
-	if !utf8.ValidString(value) || strings.ContainsFunc(value, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return link.Errorf(link.CodeInvalid, "%s is %q; expected printable UTF-8 characters", field, value)
-	}
-	return nil
 }
 
 // formatPrefix returns the /24 or /48 prefix of address, or "" when it is not an IP address.

@@ -87,6 +87,9 @@ func (g *fakeGateway) acceptConnection(state tls.ConnectionState) (link.Options,
 			}
 			peerID, invitationID = c.authority.DerivePeerID(invitation.PeerName, request.PublicKey), invitation.ID
 		}
+		if invitationID == c.revokedInvitationID.Load() {
+			return nil, link.Errorf(link.CodeDenied, "invitation is revoked")
+		}
 		c.enrollCount.Add(1)
 		c.needsRenewal.Store(false)
 		certificate, err := c.authority.IssuePeerCertificate(peerID, invitationID, request.PublicKey)

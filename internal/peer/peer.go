@@ -211,10 +211,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	if config.EnrollOnly {
-		if d.enrollment.Load() != nil {
-			return nil
-		}
-		return d.enroll(ctx, config.Invitation, invitation)
+		return d.prepareService(ctx, config.Invitation, invitation)
 	}
 	return d.serveWithWorkers(ctx, config, invitation)
 }
