@@ -10,6 +10,8 @@ type restart struct {
 	interval
 	server    string
 	startedAt Time
+	// From peerConfirmation on, the peers have confirmed the disk for reads.
+	peerConfirmation Time
 }
 
 // restarts tells when a server may have had to refuse requests because its disk could have been old.
@@ -17,6 +19,31 @@ type restarts []restart
 
 func (r restarts) mayBeUnconfirmed(server string, start, end Time) bool {
 	return slices.ContainsFunc(r, func(other restart) bool { return other.server == server && other.start <= end && start < other.end })
+}
+
+func (r restarts) mayRefuseReads(gateway string, start, end Time) bool {
+	return slices.ContainsFunc(r, func(other restart) bool {
+		return other.server == gateway && other.start <= end && start < min(other.end, other.peerConfirmation)
+	})
+}
+
+// findPeerConfirmation returns the time by which the peers have had three recovery times to confirm the disk of a gateway that the
+// fault restarted, or maxTime. They refuse a disk that lacks a tombstone or an epoch. times are the candidates for that period's start.
+func (t *timeline) findPeerConfirmation(fault Fault, gateway string, times []Time) Time {
+	if faultEffects[fault.Kind]&altersDisk != 0 {
+		return maxTime
+	}
+	for _, at := range times {
+		end := at + 3*t.recoveryTime
+		isObstacle := func(f *Fault) bool {
+			return f.affects(gateway) || f.affectsAny(t.isPeer) || slices.Contains(f.Others, gateway)
+		}
+		if at >= fault.End && !t.hasMatchingFault(anyOutage, at+1, end, isObstacle) &&
+			!t.hasMatchingFault(altersDisk, fault.Start, end, func(f *Fault) bool { return f.Kind == faultRestore }) {
+			return end
+		}
+	}
+	return maxTime
 }
 
 // listRestarts ends each period once the server has reached a quorum, or a confirmed server, for the recovery time.
@@ -32,7 +59,7 @@ func (t *timeline) listRestarts() (periods restarts) {
 	for _, fault := range t.faults {
 		for _, server := range servers {
 			if faultEffects[fault.Kind]&restartsProcess != 0 && fault.affects(server) {
-				periods = append(periods, restart{interval{fault.Start, maxTime}, server, fault.End})
+				periods = append(periods, restart{interval{fault.Start, maxTime}, server, fault.End, t.findPeerConfirmation(fault, server, times)})
 			}
 		}
 	}

@@ -115,6 +115,8 @@ type Fault struct {
 	Injected, Healing Time
 	// IsSampled marks a power loss whose disks were sampled just before and after it, while their nodes could not run.
 	IsSampled bool
+	// isRecognized is set by markRecognizedPartitions.
+	isRecognized bool
 }
 
 // Rollback is a restore, or a return of old disks, after which the catalog may lack the changes since Snapshot.

@@ -166,6 +166,9 @@ var plantedBugs = []struct {
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
 	}},
+	{"PeersConfirmNoGateway", RuleReadability, smallCluster, readAtGatewayRestartedAlone, []SourceEdit{
+		{"internal/gatewayd/credentials.go", "d.keyring.SetUnconfirmedDirectory(directory)", ""},
+	}},
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
@@ -191,6 +194,9 @@ var plantedBugs = []struct {
 					return Offline, nil
 				}
 			}`},
+	}},
+	{"PartitionIsDeparture", RuleRepairStorm, configurations[4], cutOffLeaderWithOneHolder, []SourceEdit{
+		{"internal/presence/partition.go", "minPartitionPeerCount = 8", "minPartitionPeerCount = 800"},
 	}},
 	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},

@@ -407,3 +407,20 @@ func readForgottenNames(r *scriptedRun) {
 	r.checkError(r.rollBackCatalog(r.ctx, scenario{faultOldDisk, targetAllServers}, slices.Concat(r.coordinators, r.gateways), nil,
 		sendRequests(MethodPut), sendRequests(MethodGet)))
 }
+
+func readAtGatewayRestartedAlone(r *scriptedRun) {
+	files := r.storeFiles(1)
+	r.runDuring(faultKill, slices.Concat(r.coordinators, r.gateways[1:]), func() {
+		r.runDuring(faultKill, r.gateways[:1], func() {})
+		syncutil.Sleep(r.ctx, 3*r.getRecoveryDelay())
+		r.sendRequests(MethodGet, 0, files...)
+	})
+}
+
+// cutOffLeaderWithOneHolder leaves the only coordinator a gateway, one copy of a file, and peers to repair it on.
+func cutOffLeaderWithOneHolder(r *scriptedRun) {
+	stored := r.storeSettledFile()
+	holders := r.listHolders(stored)
+	site := slices.Concat(r.coordinators, r.gateways[:1], holders[:1], r.listOtherPeers(holders...)[:3])
+	r.runDuring(faultPartition, site, func() { r.waitForExtraCopy(stored, r.Target, readinessTimeout) })
+}

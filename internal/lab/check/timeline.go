@@ -119,7 +119,8 @@ func (t *timeline) isCoordinator(node string) bool {
 }
 
 // mayLookOffline reports whether a fault can make the peer offline for a shard's leader that can commit. A partition does
-// so to the peers outside its nodes if those include a peer, a gateway and a quorum. A fault of servers alone cannot.
+// so to the peers outside its nodes if those include a peer, a gateway and a quorum, unless the leader must recognize it.
+// A fault of servers alone cannot.
 func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 	effects := faultEffects[f.Kind]
 	var peerCount, gatewayCount, coordinatorCount int
@@ -133,8 +134,21 @@ func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 			gatewayCount++
 		}
 	}
-	isSplit := effects&cutsLinks != 0 && peerCount > 0 && gatewayCount > 0 && coordinatorCount >= t.quorum
+	isSplit := effects&cutsLinks != 0 && peerCount > 0 && gatewayCount > 0 && coordinatorCount >= t.quorum && !f.isRecognized
 	return effects&anyOutage != 0 && (f.affects(peer) || isSplit)
+}
+
+// markRecognizedPartitions marks those whose other side a leader must take for unknown, as docs/policy.md describes. Any other fault
+// at that time may change what the leader sees.
+func (t *timeline) markRecognizedPartitions() {
+	const minPeerCount, maxDuration = 8, 10 * time.Minute
+	for index := range t.faults {
+		f := &t.faults[index]
+		peerCount := len(slices.DeleteFunc(listSortedKeys(t.peers), f.affects))
+		f.isRecognized = f.Kind == faultPartition && len(f.Others) == 0 && peerCount >= max(minPeerCount, len(t.peers)/4) &&
+			slices.ContainsFunc(t.gateways, func(gateway string) bool { return !f.affects(gateway) }) && f.End-f.Start+t.recoveryTime < maxDuration &&
+			!t.hasMatchingFault(anyOutage, f.Start-t.recoveryTime, f.End+t.recoveryTime, func(other *Fault) bool { return other != f })
+	}
 }
 
 // wasImpaired reports whether a node that satisfies isSelected had a fault, or was recovering from one.

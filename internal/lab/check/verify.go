@@ -139,6 +139,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		disks:    newDisks(history.Samples, options.ClockError),
 		settings: *settings, absences: map[string][]interval{}, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
 	}
+	v.markRecognizedPartitions()
 	for peer := range v.peers {
 		v.absences[peer] = v.listExpiries(peer, settings.DepartureTimeout, v.isServer)
 		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout, isAnyNode)
@@ -320,7 +321,7 @@ func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 			!v.isReachable(o.Gateway, s.peer, o.Start, end) {
 			continue
 		}
-		if isRefused && v.restarts.mayBeUnconfirmed(o.Gateway, o.Start, end) {
+		if isRefused && v.restarts.mayRefuseReads(o.Gateway, o.Start, end) {
 			exemption = "reads refused by a gateway whose disk may be unconfirmed"
 			break
 		}

@@ -141,6 +141,13 @@ func TestRules(t *testing.T) {
 		s.addFault(faultPartition, 25, 35, append(servers, "p5", "p6")...)
 		s.setCopies(30, 999, "p6")
 	}
+	// The other side of that partition has peerCount peers.
+	copyDuringLargePartition := func(s *script, peerCount int) {
+		copyDuringPartition(s, "g0", "c0", "c1")
+		for len(s.Peers) < peerCount+2 {
+			s.Peers[fmt.Sprint("p", len(s.Peers))] = s.Peers["p0"]
+		}
+	}
 	copyAfterSlowUpload := func(s *script, at float64) {
 		s.Operations[0].Start -= time.Second
 		s.setCopies(at, 999, "p3")
@@ -176,7 +183,12 @@ func TestRules(t *testing.T) {
 	readAfterRestart := func(s *script, status int, stoppedServers ...string) {
 		s.addFault(faultKill, 20, 22, "g0")
 		s.addFault(faultKill, 19, 50, stoppedServers...)
-		s.addOperation(MethodGet, 40, status)
+		s.addOperation(MethodGet, 35, status)
+	}
+	readLongAfterRestart := func(s *script, kind string) {
+		s.addFault(kind, 20, 22, "g0")
+		s.addFault(faultKill, 19, 50, "g1", "c0", "c1", "c2")
+		s.addOperation(MethodGet, 40, 503)
 	}
 	// The forgotten file is uploaded again, to three other peers.
 	duplicateFile := func(s *script, trimTime float64) {
@@ -415,6 +427,10 @@ func TestRules(t *testing.T) {
 		"WipedCopyIsNotReplaced":             {RuleRepairProgress, func(s *script) { replaceThirdGroup(s); audit(s, 200, "p0", "p1") }},
 		"UnreadableCopyIsEvicted":            {"", func(s *script) { loseUnreadableCopy(s); s.setCopies(31, 999, "p3") }},
 		"UnreadableCopyOfThirdGroupIsErased": {RuleNoDeletion, loseUnreadableCopy},
+		"PeersConfirmRestartedGateway":       {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill) }},
+		"PeersRefuseOldGatewayDisk":          {"", func(s *script) { readLongAfterRestart(s, faultOldDisk) }},
+		"CopyDuringRecognizedPartition":      {RuleRepairStorm, func(s *script) { copyDuringLargePartition(s, 8) }},
+		"CopyDuringSmallPartition":           {"", func(s *script) { copyDuringLargePartition(s, 7) }},
 		"CopyJustAfterDrop":                  {"", func(s *script) { copyNearDrop(s, 89.9) }},
 		"CopyJustBeforeDrop":                 {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
 		"CopyDisappears":                     {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
