@@ -164,6 +164,9 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if name, hasName := a.ctx.Value(nameKey{}).(string); hasName {
 		request.Header.Set(NameHeader, name)
 	}
+	if a.ctx.Value(incompleteKey{}) != nil {
+		request.Header.Set(AllowIncompleteHeader, "1")
+	}
 	if a.kind == operationRoutedRead && len(a.listUsableAlternatives()) > 0 {
 		request.Header.Set(owner.RoutedHeader, "1")
 	}

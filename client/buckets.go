@@ -67,6 +67,17 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 	return c.callJSON(ctx, http.MethodDelete, makeBucketPath(bucket), nil)
 }
 
+// AllowIncompleteHeader lets a listing succeed while the catalog may have lost names.
+const AllowIncompleteHeader = "Holdfast-Allow-Incomplete"
+
+type incompleteKey struct{}
+
+// AllowIncompleteListings returns a context whose listings may omit names that a rollback of the catalog has lost.
+// Without it they fail with ErrUnavailable until the archive has recovered.
+func AllowIncompleteListings(ctx context.Context) context.Context {
+	return context.WithValue(ctx, incompleteKey{}, true)
+}
+
 // ListOptions selects keys.
 type ListOptions struct {
 	Prefix string

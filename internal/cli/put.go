@@ -191,13 +191,13 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 
 // checkBucket returns client.ErrNotFound if bucket does not exist.
 func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
-	_, err := r.archive.ListPage(ctx, bucket, client.ListOptions{Limit: 1})
+	_, err := r.archive.ListPage(client.AllowIncompleteListings(ctx), bucket, client.ListOptions{Limit: 1})
 	return err
 }
 
 // ensureBucket lists the buckets, because checkBucket fails for an absent one while the catalog may have lost names.
 func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
-	buckets, err := r.archive.ListBuckets(ctx)
+	buckets, err := r.archive.ListBuckets(client.AllowIncompleteListings(ctx))
 	if err != nil || slices.ContainsFunc(buckets, func(other client.Bucket) bool { return other.Name == bucket }) {
 		return err
 	}

@@ -128,7 +128,7 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 	group, ctx := errgroup.WithContext(ctx)
 	for index, shard := range shards {
 		group.Go(func() (err error) {
-			pages[index], err = callShard(ctx, shard, wire.ScanNames, &wire.ScanNamesRequest{
+			pages[index], err = shard.scanPage(ctx, &wire.ScanNamesRequest{
 				Shard: shard.index, Prefix: request.Prefix, Start: request.Start, Delimiter: request.Delimiter, Limit: uint32(limit),
 			})
 			return err
@@ -156,6 +156,12 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 	return slices.CompactFunc(rows, func(a, b row) bool { return bytes.Equal(a.key, b.key) }), lastKey != nil, nil
 }
 
+func (s *shard) scanPage(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+	request.ChecksHistory = needsCompleteListing(ctx)
+	page, err := callShard(ctx, s, wire.ScanNames, request)
+	return page, confirmAbsence(err, page.GetMayLackNames())
+}
+
 // scanRecords visits every record of one shard whose key has a prefix.
 func scanRecords[Record any, Pointer interface {
 	*Record
@@ -164,7 +170,7 @@ func scanRecords[Record any, Pointer interface {
 ) error {
 	request := &wire.ScanNamesRequest{Shard: shard.index, Prefix: prefix, Limit: MaxListEntries}
 	for {
-		page, err := callShard(ctx, shard, wire.ScanNames, request)
+		page, err := shard.scanPage(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,16 @@ func confirmAbsence(absence error, mayLackNames bool) error {
 	return absence
 }
 
+type incompleteKey struct{}
+
+// AllowIncompleteListings returns a context whose listings succeed while a shard may have lost names.
+func AllowIncompleteListings(ctx context.Context) context.Context {
+	return context.WithValue(ctx, incompleteKey{}, true)
+}
+
+// needsCompleteListing reports whether a listing must fail instead of omitting names that a shard may have lost.
+func needsCompleteListing(ctx context.Context) bool { return ctx.Value(incompleteKey{}) == nil }
+
 // pinFilesOfLostNames gives a hash reference to the files of those aborted references that are older than a rollback of
 // nameShard, because their names may have been acknowledged.
 func (s *Store) pinFilesOfLostNames(ctx context.Context, nameShard, fileShard *shard, aborted []*wire.FileReference) error {

@@ -115,7 +115,11 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 
 // ScanNames reads a page of a name table linearizably.
 func (l *Leader) ScanNames(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
-	return readCurrentState(ctx, l.Group, request, catalog.ScanNames)
+	response, err := readCurrentState(ctx, l.Group, request, catalog.ScanNames)
+	if err == nil && request.ChecksHistory {
+		response.MayLackNames = l.mayLackNames()
+	}
+	return response, err
 }
 
 func readCurrentState[Request, Response any](ctx context.Context, group Group, request Request,

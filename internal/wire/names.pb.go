@@ -1937,8 +1937,10 @@ type ScanNamesRequest struct {
 	// The smallest key to consider.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Keys that contain delimiter after prefix are reported once, up to and including it, with an empty value.
-	Delimiter     []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Delimiter []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Limit     uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// True asks for may_lack_names, which can wait for the shard's witnesses.
+	ChecksHistory bool `protobuf:"varint,6,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2008,11 +2010,20 @@ func (x *ScanNamesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ScanNamesRequest) GetChecksHistory() bool {
+	if x != nil {
+		return x.ChecksHistory
+	}
+	return false
+}
+
 type ScanNamesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	IsTruncated   bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Keys        [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values      [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	IsTruncated bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// As in GetNamesResponse.
+	MayLackNames  bool `protobuf:"varint,4,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2064,6 +2075,13 @@ func (x *ScanNamesResponse) GetValues() [][]byte {
 func (x *ScanNamesResponse) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *ScanNamesResponse) GetMayLackNames() bool {
+	if x != nil {
+		return x.MayLackNames
 	}
 	return false
 }
@@ -2494,17 +2512,19 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
 	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8a\x01\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xb1\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"b\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12%\n" +
+	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\"\x88\x01\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"P\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12$\n" +
+	"\x0emay_lack_names\x18\x04 \x01(\bR\fmayLackNames\"P\n" +
 	"\n" +
 	"NameCursor\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12)\n" +

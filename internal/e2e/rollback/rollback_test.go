@@ -105,7 +105,9 @@ func TestRestartedGatewayRevealsLostName(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, slices.Concat(c.coordinators, c.gateways)...)
 	c.waitForStatus(http.StatusOK, 0, originalPath)
 
-	c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, copyPath))
+	for _, path := range []string{copyPath, bucketPath} {
+		c.Require(c.checkStatus(http.StatusServiceUnavailable, 0, http.MethodGet, path))
+	}
 	c.RequireOperatorCommand(cliutil.ExitDegraded, nil, "fsck")
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, originalPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil)
