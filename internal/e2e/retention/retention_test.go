@@ -1,0 +1,72 @@
+//go:build unix
+
+package retention
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// The voters confirm each later leader, which must neither end the retention nor keep it after the gateway's return.
+func TestRetentionOutlastsElections(t *testing.T) {
+	const bucketPath, objectPath = "/v1/buckets/family", "/v1/buckets/family/objects/photo"
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.GatewayCount, options.Peers = 3, 2, localcluster.GeneratePeers(3)
+		options.Settings.ShardCount = 1
+	})
+	checkStatus := func(expected int, path string) error {
+		response, err := c.SendRequest(0, http.MethodGet, path, nil)
+		if err == nil && response.StatusCode != expected {
+			return fmt.Errorf("%s has status %d; expected %d", path, response.StatusCode, expected)
+		}
+		return err
+	}
+	waitForConfirmation := func() {
+		c.Require(clustertest.Poll(2*time.Minute, func() error { return checkStatus(http.StatusNotFound, "/v1/files/"+strings.Repeat("0", 64)) }))
+	}
+	// Each delete of a name also releases the references of the earlier ones.
+	releaseReferences := func() {
+		c.WaitForAnswer(0, http.MethodPut, bucketPath+"/objects/other", []byte("other"))
+		c.WaitForAnswer(0, http.MethodDelete, bucketPath+"/objects/other", nil)
+	}
+	content, coordinators, absent := clustertest.MakeContent(1000), c.ListNodes(localcluster.RoleCoordinator), c.ListNodes(localcluster.RoleGateway)[1]
+	filePath := fmt.Sprintf("/v1/files/%x", sha256.Sum256(content))
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, objectPath, content)
+	c.ApplyToNodes(c.KillNode, append([]string{absent}, coordinators...)...)
+	c.ApplyToNodes(c.StartNode, coordinators...)
+	waitForConfirmation()
+	c.WaitForAnswer(0, http.MethodDelete, objectPath, nil)
+
+	for _, address := range c.Client().GetDirectory().CoordinatorAddresses {
+		c.WaitUntil(func() error {
+			response, err := wire.ShareConfirmation.Call(t.Context(), c.GetPool().Get(address), &wire.ShareConfirmationRequest{})
+			if err == nil && !response.HasConfirmedHistory {
+				return fmt.Errorf("coordinator %s has no confirmed history", address)
+			}
+			return err
+		})
+	}
+	for _, coordinator := range coordinators {
+		c.ApplyToNodes(c.PauseNode, coordinator)
+		waitForConfirmation()
+		releaseReferences()
+		c.ApplyToNodes(c.ResumeNode, coordinator)
+	}
+	c.WaitUntil(func() error { return checkStatus(http.StatusNotFound, objectPath) })
+	if response := c.WaitForAnswer(0, http.MethodGet, filePath, nil); response.StatusCode != http.StatusOK {
+		t.Fatalf("the file has status %d while a witness is absent; expected 200", response.StatusCode)
+	}
+	c.ApplyToNodes(c.StartNode, absent)
+	c.WaitUntil(func() error { releaseReferences(); return checkStatus(http.StatusNotFound, filePath) })
+}
