@@ -89,6 +89,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		return
 	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
+		outcome.DeletedCount++
 	case t.mergeDuplicate(volume, entry, file, command):
 		outcome.MergedCount++
 		return

@@ -120,3 +120,15 @@ func TestDeleteDuringUploadFromEarlierTermLeavesNoBound(t *testing.T) {
 		t.Fatalf("ReadDeleteBound returned %v and %v; expected the first delete's bound, below generation %d", bound, err, pending.Generation)
 	}
 }
+
+// Whether content returns to its volume depends on when its holders confirm the delete, which must not change the report.
+func TestRecoveryCountsDeleteThatLaterGenerationShows(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	file := s.uploadTo(1, 0)
+	s.restore(s.advanceClock())
+	s.beginTerm()
+	if outcome := s.recoverFile(file.VolumeId, 1, file.Generation+1, 1, 2); outcome.DeletedCount != 1 || outcome.RecoveredCount != 1 {
+		t.Fatalf("recovery returned %v; expected one deleted and one recovered file", outcome)
+	}
+}
