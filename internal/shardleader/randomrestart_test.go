@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestRandomFaultsKeepPromisesAndConvergeWithRestartsAndFailingHolders(t *tes
 }
 
 func (r *progressRun) listFurtherFaults() []func(*rand.Rand) {
-	return []func(*rand.Rand){r.restartServers, r.deleteDuringTransfer, r.deleteDuringTransfer, r.failReads, r.changeRefusal, r.hideSlowUplink}
+	return []func(*rand.Rand){r.restartServers, r.deleteDuringTransfer, r.deleteDuringTransfer, r.failReads, r.changeRefusal, r.hideSlowUplink, r.failHolders}
 }
 
 // restartServers restarts the coordinators and the gateways together. The new roster knows no absence and no mark, and
@@ -88,6 +89,34 @@ func (r *progressRun) hideSlowUplink(random *rand.Rand) {
 		peer.spec = proto.CloneOf(peer.spec)
 		peer.spec.UplinkBytesPerSecond, peer.uplink, peer.hidesUplink = 0, hiddenUplink, true
 	})
+}
+
+// failHolders sometimes gives the holders of one file the same fault, which independent faults rarely do. Either all are
+// distrusted, or all but one lose the file and accept no write.
+func (r *progressRun) failHolders(random *rand.Rand) {
+	file, kind := pickRandom(random, r.oracle.contents), random.IntN(8)
+	var location generationKey
+	holderIDs := r.listPeers(func(peer *mockPeer) bool {
+		location = file.location
+		return peer.isOnline && peer.getPack(location.volumeID).files.Contains(location.generation)
+	})
+	for index, peerID := range holderIDs {
+		switch {
+		case kind == 0 && r.restoreTrust[peerID] == nil:
+			r.logEvent("peer %d is distrusted", peerID)
+			r.restoreTrust[peerID] = r.roster.Distrust(peerID)
+		case (kind == 1 || kind == 2) && index > 0:
+			r.editPeers(func(peer *mockPeer) {
+				r.oracle.logEvent("peer %d loses file %d, and accepts no write", peerID, file.index)
+				pack := peer.getPack(location.volumeID)
+				pack.files = pack.files.Subtract(seqset.Of(location.generation))
+				peer.isFull, peer.refusesWrites = kind == 1, kind == 2
+				peer.isNotAccepting = peer.isNotAccepting && peer.isFull
+				peer.inventoryVersion++
+				r.oracle.observeDiskFault(peer)
+			}, peerID)
+		}
+	}
 }
 
 // waitForProgress returns once every file has its useful copies, or after furtherProgressTimeout.
