@@ -6,8 +6,8 @@
 
 **Cause.** The preference for a leader depended only on Raft and the roster.
 
-**Fix.** A leader whose watches of all registered gateways have failed for 3 s hands its groups to a voter that has reached one for as long. If there is none, nothing moves.
+**Fix.** A leader hands its groups to a voter that has reached more of the registered gateways for 3 s and a heartbeat interval. That also covers a cut between one gateway and one coordinator. A gateway that is dead for all moves nothing.
 
 **Test.** `TestCoordinatorWithoutGatewaysLeadsNoGroup` in `internal/coordinator`.
 
-**What remains.** A leader that reaches some gateways keeps its shards, and the others answer 503 for them. So does a leader that can call the gateways while they cannot call it.
+**What remains.** Only a leader serves a shard, so if every voter is cut off from some gateway, one of those answers 503 for it. A fault that only stops gateways from dialing a coordinator is not noticed.

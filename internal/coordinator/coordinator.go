@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -66,8 +65,8 @@ type coordinator struct {
 	fillSemaphore *semaphore.Weighted
 	// confirmedReplicas maps a group's ID to a confirmedReplica, once this process has had a confirmed history of it.
 	confirmedReplicas sync.Map
-	// isolationTime is when this coordinator last reached no registered gateway, or nil.
-	isolationTime atomic.Pointer[time.Time]
+	// unreachedGatewayCount is the value of wire.CoordinatorStatus.
+	unreachedGatewayCount atomic.Uint32
 
 	mutex sync.RWMutex
 	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.

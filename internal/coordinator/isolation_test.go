@@ -18,8 +18,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// startGatewayForTwo returns the address of a gateway that accepts only the first two connections.
-func (c *testCluster) startGatewayForTwo() string {
+// startMockGateway returns the address of a gateway that accepts only the first connections.
+func (c *testCluster) startMockGateway(maxConnections int64) string {
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	testutil.RequireNoError(c.t, err)
 	mux, stopped := link.NewMux(), make(chan struct{})
@@ -31,7 +31,7 @@ func (c *testCluster) startGatewayForTwo() string {
 	go func() {
 		defer close(stopped)
 		_ = link.Serve(c.t.Context(), listener, identity.NewAuthority(c.configs[0].Cluster.Key).NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
-			if connectionCount.Add(1) > 2 {
+			if connectionCount.Add(1) > maxConnections {
 				return link.Options{}, errors.New("the coordinator is cut off")
 			}
 			return link.Options{Handler: mux}, nil
@@ -42,6 +42,12 @@ func (c *testCluster) startGatewayForTwo() string {
 }
 
 func TestCoordinatorWithoutGatewaysLeadsNoGroup(t *testing.T) {
+	for name, connectionLimits := range map[string][]int64{"the only gateway": {2}, "one of three, beside a dead one": {100, 0, 2}} {
+		t.Run(name, func(t *testing.T) { testCutOffCoordinator(t, connectionLimits) })
+	}
+}
+
+func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
 	t.Parallel()
 	c := newTestCluster(t, 0)
 	third, addresses := c.configs[0], reserveAddresses(t, 4) // Blocks of another size would overlap.
@@ -58,26 +64,28 @@ func TestCoordinatorWithoutGatewaysLeadsNoGroup(t *testing.T) {
 		})
 	}
 	c.waitForHealth(http.StatusOK)
-	countLeaders := func() (coordinatorCount, groupCount int) {
+	countLeaders := func(unreachedCount uint32) (coordinatorCount, groupCount int) {
 		for _, address := range coordinators {
 			status, _ := wire.GetCoordinatorStatus.Call(t.Context(), c.pool.Get(address), &wire.Empty{})
 			led := slices.DeleteFunc(status.GetReplicas(), func(replica *wire.ReplicaStatus) bool { return !replica.IsLeader })
-			if len(led) > 0 && !status.WasIsolated {
+			if len(led) > 0 && status.GetUnreachedGatewayCount() == unreachedCount {
 				coordinatorCount, groupCount = coordinatorCount+1, groupCount+len(led)
 			}
 		}
 		return coordinatorCount, groupCount
 	}
-	testutil.WaitUntil(t, "each coordinator leads a group", func() bool { count, _ := countLeaders(); return count == 3 })
-	request := &wire.UpdateDirectoryRequest{AddGateway: c.startGatewayForTwo()}
-	testutil.WaitUntil(t, "the gateway is registered", func() bool {
-		return slices.ContainsFunc(coordinators, func(address string) bool {
-			_, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(address), request)
-			return err == nil
+	testutil.WaitUntil(t, "each coordinator leads a group", func() bool { count, _ := countLeaders(0); return count == 3 })
+	for _, limit := range connectionLimits {
+		request := &wire.UpdateDirectoryRequest{AddGateway: c.startMockGateway(limit)}
+		testutil.WaitUntil(t, "the gateway is registered", func() bool {
+			return slices.ContainsFunc(coordinators, func(address string) bool {
+				_, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(address), request)
+				return err == nil
+			})
 		})
-	})
-	testutil.WaitUntil(t, "the two coordinators that reach the gateway lead every group", func() bool {
-		coordinatorCount, groupCount := countLeaders()
+	}
+	testutil.WaitUntil(t, "the two coordinators that reach the last gateway lead every group", func() bool {
+		coordinatorCount, groupCount := countLeaders(uint32(len(connectionLimits) / 2))
 		return coordinatorCount <= 2 && groupCount == len(directory.Groups)
 	})
 }

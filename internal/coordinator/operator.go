@@ -129,7 +129,7 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Finish
 }
 
 func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
-	response := &wire.CoordinatorStatus{HasRoster: c.getRoster() != nil, WasIsolated: c.wasIsolated()}
+	response := &wire.CoordinatorStatus{HasRoster: c.getRoster() != nil, UnreachedGatewayCount: new(c.unreachedGatewayCount.Load())}
 	for _, group := range c.host.ListGroups() {
 		status := group.GetStatus()
 		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{

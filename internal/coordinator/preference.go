@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -12,49 +13,66 @@ import (
 const (
 	membershipInterval = 100 * time.Millisecond
 	readinessTimeout   = 500 * time.Millisecond
-	// A coordinator that has reached no gateway for isolationTimeout yields to one that has reached them for as long.
-	// So gateways that all stop and return move no leadership.
+	// A leader yields to a voter that has reached more gateways throughout isolationTimeout and a heartbeat interval, by
+	// which the watches of one gateway can differ. So a gateway that stops or returns moves no leadership.
 	isolationTimeout = 3 * time.Second
 )
 
+// countWindow has the samples of a count in a recent period.
+type countWindow struct {
+	times  []time.Time
+	counts []uint32
+}
+
+// addSample returns the least and the greatest count since the last sample that is older than period.
+func (w *countWindow) addSample(count uint32, period time.Duration) (least, greatest uint32) {
+	w.times, w.counts = append(w.times, time.Now()), append(w.counts, count)
+	for len(w.times) > 1 && time.Since(w.times[1]) > period {
+		w.times, w.counts = w.times[1:], w.counts[1:]
+	}
+	return slices.Min(w.counts), slices.Max(w.counts)
+}
+
 // applyMemberships gives each replica its intended membership until ctx ends. A coordinator that is still replaying uptime
-// history, or reaches no gateway, cannot serve as leader, so it is not preferred as one.
+// history, or is cut off from gateways, cannot serve as leader, so it is not preferred as one.
 func (c *coordinator) applyMemberships(ctx context.Context) error {
-	for contactTime := time.Now(); syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)); {
-		if now := time.Now(); c.view.IsIsolated() {
-			c.isolationTime.Store(&now)
-		} else {
-			contactTime = now
-		}
+	var lostGateways countWindow
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)) {
 		_, root := c.getConfirmedRoot()
-		statuses := map[string]*wire.CoordinatorStatus{
-			c.config.AdvertiseAddress: {HasRoster: c.getRoster() != nil, WasIsolated: time.Since(contactTime) > isolationTimeout},
-		}
+		ownCount, reportedCount := lostGateways.addSample(c.view.CountLostGateways(), isolationTimeout+root.Directory.GetSettings().GetHeartbeatInterval())
+		c.unreachedGatewayCount.Store(reportedCount)
+		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasRoster: c.getRoster() != nil}}
 		for _, group := range c.host.ListGroups() {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {
 				continue
 			}
 			members := root.Directory.Groups[group.ID()]
-			hasRoster := func(address string) bool {
+			// getUnreachedCount returns math.MaxUint32 for a coordinator that cannot lead at all.
+			getUnreachedCount := func(address string) uint32 {
 				// Only a leader acts on the preference, so only a leader asks.
 				if _, isKnown := statuses[address]; !isKnown && group.GetStatus().IsLeader {
 					statuses[address] = c.askForStatus(ctx, address)
 				}
-				return statuses[address].GetHasRoster()
+				switch status := statuses[address]; {
+				case !status.GetHasRoster():
+					return math.MaxUint32
+				case status.UnreachedGatewayCount == nil:
+					return ownCount
+				default:
+					return *status.UnreachedGatewayCount
+				}
 			}
-			isReady := func(address string) bool { return hasRoster(address) && !statuses[address].WasIsolated }
-			if !isReady(c.config.AdvertiseAddress) && !slices.ContainsFunc(members.Voters, isReady) {
-				isReady = hasRoster
+			leastCount := getUnreachedCount(c.config.AdvertiseAddress)
+			for _, address := range members.Voters {
+				if leastCount > 0 {
+					leastCount = min(leastCount, getUnreachedCount(address))
+				}
 			}
+			isReady := func(address string) bool { return getUnreachedCount(address) <= min(leastCount, math.MaxUint32-1) }
 			group.SetMembers(preferReady(members.Voters, c.config.AdvertiseAddress, isReady), members.Learners)
 		}
 	}
 	return nil
-}
-
-func (c *coordinator) wasIsolated() bool {
-	isolationTime := c.isolationTime.Load()
-	return isolationTime != nil && time.Since(*isolationTime) < isolationTimeout
 }
 
 // askForStatus returns nil for a coordinator that does not answer.

@@ -1,9 +1,11 @@
 package presence
 
-import "slices"
-
-// IsIsolated reports whether there are gateways, and the watch of each one has failed.
-func (v *View) IsIsolated() bool {
-	gateways := *v.gateways.Load()
-	return len(gateways) > 0 && !slices.ContainsFunc(gateways, func(g *gateway) bool { return g.getObservation() != observationLost })
+// CountLostGateways returns the number of gateways whose watch has failed.
+func (v *View) CountLostGateways() (count uint32) {
+	for _, g := range *v.gateways.Load() {
+		if g.getObservation() == observationLost {
+			count++
+		}
+	}
+	return count
 }

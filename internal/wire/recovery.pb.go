@@ -1665,11 +1665,11 @@ type CoordinatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False while the coordinator replays uptime history, during which it cannot serve as leader.
 	HasRoster bool `protobuf:"varint,3,opt,name=has_roster,json=hasRoster,proto3" json:"has_roster,omitempty"`
-	// True if the coordinator reached no registered gateway at some time in the last seconds.
-	WasIsolated   bool             `protobuf:"varint,4,opt,name=was_isolated,json=wasIsolated,proto3" json:"was_isolated,omitempty"`
-	Replicas      []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The most registered gateways that the coordinator did not reach at any time in the last seconds. Earlier releases omit it.
+	UnreachedGatewayCount *uint32          `protobuf:"varint,4,opt,name=unreached_gateway_count,json=unreachedGatewayCount,proto3,oneof" json:"unreached_gateway_count,omitempty"`
+	Replicas              []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1709,11 +1709,11 @@ func (x *CoordinatorStatus) GetHasRoster() bool {
 	return false
 }
 
-func (x *CoordinatorStatus) GetWasIsolated() bool {
-	if x != nil {
-		return x.WasIsolated
+func (x *CoordinatorStatus) GetUnreachedGatewayCount() uint32 {
+	if x != nil && x.UnreachedGatewayCount != nil {
+		return *x.UnreachedGatewayCount
 	}
-	return false
+	return 0
 }
 
 func (x *CoordinatorStatus) GetReplicas() []*ReplicaStatus {
@@ -2025,12 +2025,13 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\x8f\x01\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc5\x01\n" +
 	"\x11CoordinatorStatus\x12\x1d\n" +
 	"\n" +
-	"has_roster\x18\x03 \x01(\bR\thasRoster\x12!\n" +
-	"\fwas_isolated\x18\x04 \x01(\bR\vwasIsolated\x128\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\"\xb3\x01\n" +
+	"has_roster\x18\x03 \x01(\bR\thasRoster\x12;\n" +
+	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicasB\x1a\n" +
+	"\x18_unreached_gateway_count\"\xb3\x01\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2141,6 +2142,7 @@ func file_wire_recovery_proto_init() {
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()
+	file_wire_recovery_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
