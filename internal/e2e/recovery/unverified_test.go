@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -46,7 +47,14 @@ func TestRecoveryAwaitsHoldersThatLeaveDuringVerification(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, holders...)
 	c.waitForRunningPeers()
 	c.runRecover(cliutil.ExitSuccess)
-	c.WaitForHolders(file, "online", len(holders))
+	// If the first run recorded the file, the staggered return of its holders can start a repair.
+	c.WaitUntil(func() error {
+		online, err := c.ListHolders(file, "online")
+		if err == nil && slices.ContainsFunc(holders, func(name string) bool { return !slices.Contains(online, name) }) {
+			err = fmt.Errorf("the online holders are %v; expected all of %v", online, holders)
+		}
+		return err
+	})
 }
 
 func TestRecoveryAwaitsHoldersThatOnlyGatewaysKnow(t *testing.T) {
