@@ -12,4 +12,4 @@
 
 **Cost.** A peer that really lost a file cannot finish its leave until that file is reachable or deleted, as was already so for a damaged one.
 
-**Limits.** If every file is reachable elsewhere, the leave ends, and the drive counts as a failed disk: repair restores `floor`. A shared invitation's two IDs are linked only within one address prefix, and if both ran this release.
+**Limits.** If every file has been reachable elsewhere since the start, the leave ends, and the drive counts as a failed disk: repair restores `floor`. A shared invitation's two IDs are linked only within one address prefix, and if both ran this release.

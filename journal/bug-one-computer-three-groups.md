@@ -7,6 +7,8 @@
 **Fix.** A peer sends a digest of its host name and machine ID. The gateway combines it with the invitation and the address prefix into a computer ID, and the roster gives all peers
 of a computer the labels of one. Computers behind one proxy or router stay distinct, which the address alone could not show.
 
+A model tester of this fix restarted a coordinator, after which a peer that was gone supplied its computer's labels. They now follow the online peers (`TestComputerHasTheLabelsOfItsOnlinePeer`).
+
 **Limits.** A cluster that would be left with fewer than three groups could acknowledge nothing, so there the declarations apply. That keeps the documented trial on one machine working.
 Separate invitations are the operator's statement that peers are separate, and local clusters rely on it (`TestOneComputerWithSeveralInvitationsIsOneChurnGroup`, an expected failure). A modified program can send any digest.
 

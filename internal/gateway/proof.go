@@ -32,8 +32,8 @@ func (p *copyProver) getStallTimeout() time.Duration {
 	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, partWindow*wire.PartSize))
 }
 
-func (p *copyProver) readChunks(ctx context.Context, chunks crypt.ChunkRange) (sealed []byte, err error) {
-	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(p.size)}
+func (p *copyProver) readRange(ctx context.Context, offset, length int64) (sealed []byte, err error) {
+	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: offset, Length: length}
 	timeout := partTimeout + p.getStallTimeout()
 	err = p.peer.GuardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) (err error) {
 		_, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil)
@@ -44,8 +44,13 @@ func (p *copyProver) readChunks(ctx context.Context, chunks crypt.ChunkRange) (s
 
 // fetchProof returns wire.ComputeProof of the peer's bytes of chunks.
 func (p *copyProver) fetchProof(ctx context.Context, chunks crypt.ChunkRange, nonce []byte) (digest []byte, err error) {
+	return p.fetchRangeProof(ctx, chunks.GetSealedOffset(), chunks.GetSealedLength(p.size), nonce)
+}
+
+// fetchRangeProof returns wire.ComputeProof of a range of the peer's sealed bytes.
+func (p *copyProver) fetchRangeProof(ctx context.Context, offset, length int64, nonce []byte) (digest []byte, err error) {
 	if !p.lacksProve.Load() {
-		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(p.size), Nonce: nonce}
+		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: offset, Length: length, Nonce: nonce}
 		err = p.peer.GuardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
 			answer, err := wire.Prove.Call(ctx, caller, request)
 			digest = answer.GetDigest()
@@ -56,7 +61,7 @@ func (p *copyProver) fetchProof(ctx context.Context, chunks crypt.ChunkRange, no
 		}
 		p.lacksProve.Store(true)
 	}
-	sealed, err := p.readChunks(ctx, chunks)
+	sealed, err := p.readRange(ctx, offset, length)
 	return wire.ComputeProof(nonce, sealed), err
 }
 
@@ -68,7 +73,7 @@ func (p *copyProver) checkRandomChunk(ctx context.Context, cipher *crypt.FileCip
 	if err != nil {
 		return err
 	}
-	sealed, err := p.readChunks(ctx, chunks)
+	sealed, err := p.readRange(ctx, chunks.GetSealedOffset(), chunks.GetSealedLength(p.size))
 	if err != nil {
 		return err
 	}
@@ -110,17 +115,22 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 	})
 }
 
-// verifyNewCopy has a target prove a random chunk of the copy that it has just confirmed, because its word alone is no copy.
+// newCopySampleBytes is short because a peer of release 1 sends the bytes that it proves.
+const newCopySampleBytes = 64
+
+// verifyNewCopy has a target prove a random range of the copy that it has just confirmed, because its word alone is no copy.
 func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget) error {
-	prover, nonce, index := s.newProver(target.peer), wire.NewProofNonce(), rand.Int64N(crypt.CountChunks(s.size))
+	const partSealedBytes = partChunks * crypt.SealedChunkSize
+	prover, nonce := s.newProver(target.peer), wire.NewProofNonce()
+	offset := rand.Int64N(max(s.file.SealedSize-newCopySampleBytes, 0) + 1)
+	length := min(newCopySampleBytes, s.file.SealedSize-offset, partSealedBytes-offset%partSealedBytes)
 	target.expectProgress(prover.getStallTimeout())
-	digest, err := prover.fetchProof(ctx, crypt.ChunkRange{First: index, End: index + 1}, nonce)
+	digest, err := prover.fetchRangeProof(ctx, offset, length, nonce)
 	if err != nil {
 		return fmt.Errorf("peer %016x did not prove the copy that it confirmed: %w", target.peer.ID, err)
 	}
-	return s.sealer.usePart(ctx, index/partChunks, func(part sealedPart) error {
-		sealed := part.data[index%partChunks*crypt.SealedChunkSize:]
-		if !bytes.Equal(digest, wire.ComputeProof(nonce, sealed[:min(len(sealed), crypt.SealedChunkSize)])) {
+	return s.sealer.usePart(ctx, offset/partSealedBytes, func(part sealedPart) error {
+		if !bytes.Equal(digest, wire.ComputeProof(nonce, part.data[offset%partSealedBytes:][:length])) {
 			return fmt.Errorf("peer %016x gave a wrong proof of the copy that it confirmed: %w", target.peer.ID, fetch.ErrCorruptCopy)
 		}
 		return nil

@@ -46,6 +46,18 @@ func expectConfirm(t *testing.T, g *Gateway, file testFile, expected error) {
 	}
 }
 
+func TestPeerOfFirstReleaseProvesNewCopyWithFewBytes(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		sizes := []int{0, 1, 100_000, partBytes + 1, maxBufferedBytes + 1}
+		for seed, size := range sizes {
+			expectStore(t, g, c.generateFile(uint64(seed), size), true)
+		}
+		if readBytes, limit := c.countReadBytes(), int64(3*len(sizes)*newCopySampleBytes); readBytes == 0 || readBytes > limit {
+			t.Errorf("the holders sent %d bytes; expected 1 to %d", readBytes, limit)
+		}
+	})
+}
+
 func TestKnownContentIsProvedWithoutReads(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.enableProofs()

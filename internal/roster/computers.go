@@ -59,15 +59,22 @@ func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
 			t.peers[computerID] = append(t.peers[computerID], index)
 		}
 	}
-	if peers := t.peers[computerID]; len(peers) > 0 {
-		// A peer that is gone must not fix its computer's labels for ever.
-		if !r.table.Peers[peers[0]].IsOnline() {
-			peers[slices.Index(peers, index)], peers[0] = peers[0], index
-		}
-		if peers[0] == index {
-			changed = append(changed, peers[1:]...)
-		}
+	r.applyLabels(append(changed, t.peers[computerID]...))
+	r.promoteOnlinePeer(computerID)
+}
+
+// promoteOnlinePeer takes a computer's labels from one of its online peers, because any other may be gone for good.
+func (r *Roster) promoteOnlinePeer(computerID uint64) {
+	peers := r.computers.peers[computerID]
+	if position := slices.IndexFunc(peers, func(index policy.PeerIndex) bool { return r.table.Peers[index].IsOnline() }); position > 0 {
+		peers[0], peers[position] = peers[position], peers[0]
+		r.applyLabels(slices.Clone(peers))
 	}
+}
+
+// applyLabels passes to the population the labels of changed, and of every peer that they affect.
+func (r *Roster) applyLabels(changed []policy.PeerIndex) {
+	t := &r.computers
 	if isApplied := t.hasRequiredGroups(); isApplied != t.isApplied {
 		t.isApplied = isApplied
 		for other := range t.specs {

@@ -32,3 +32,22 @@ func TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible(t *testing.T
 		}
 	}
 }
+
+// A restarted coordinator replays every declaration while all peers are unknown.
+func TestComputerHasTheLabelsOfItsOnlinePeer(t *testing.T) {
+	for _, onlineID := range []uint64{1, 2} {
+		population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
+		r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+		// Peers 3 and 4 declare what peers 1 and 2 of one computer do.
+		for index, label := range []int32{1, 2, 1, 2, 3, 4} {
+			spec := &wire.PeerSpec{ComputerId: uint64(max(index, 1)), Network: fmt.Sprint("isp-", label), TimeZoneMinutes: new(60 * label)}
+			r.publish(r.putPeer(uint64(index+1), spec))
+		}
+		online := *r.table.Find(onlineID)
+		population.Observe(online.Index, policy.Online, 0)
+		r.publish(online)
+		if group, expected := population.GetFactors(online.Index).Group, population.GetFactors(r.table.Find(onlineID+2).Index).Group; group != expected {
+			t.Errorf("online peer %d has group %d; expected its own, %d", onlineID, group, expected)
+		}
+	}
+}

@@ -325,6 +325,7 @@ func (r *Roster) publish(peer Peer) {
 		return
 	}
 	r.table.Peers[peer.Index] = peer
+	r.promoteOnlinePeer(peer.Spec.GetComputerId())
 	for _, subscriber := range r.subscribers {
 		subscriber.Put(peer.ID, peer)
 	}
