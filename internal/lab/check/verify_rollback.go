@@ -1,9 +1,6 @@
 package check
 
-import (
-	"net/http"
-	"slices"
-)
+import "slices"
 
 // mayForget reports whether the rollback can have undone a change that took effect within the period.
 func (r Rollback) mayForget(period interval) bool { return period.overlaps(r.Snapshot, r.End) }
@@ -81,7 +78,7 @@ func listNameWrites(history []NameOperation, isSelected func(NameOperation) bool
 	return writes
 }
 
-// checkForgottenName requires that a name that no client deleted is not answered with 404 before recover starts.
+// checkForgottenName requires that a name that no client deleted is neither answered with 404 nor omitted from a listing before recover starts.
 func (v *verifier) checkForgottenName(history []NameOperation, r Rollback) {
 	puts := listNameWrites(history, func(o NameOperation) bool { return o.Method == MethodPut && isSuccess(o.Status) })
 	deletes := listNameWrites(history, func(o NameOperation) bool { return o.Method == MethodDelete })
@@ -91,11 +88,11 @@ func (v *verifier) checkForgottenName(history []NameOperation, r Rollback) {
 		}
 	}
 	for _, o := range history {
-		if o.Method != MethodGet && o.Method != MethodHead || o.End < r.Start || o.End >= r.RecoverStart {
+		if !o.isRead() || o.End < r.Start || o.End >= r.RecoverStart {
 			continue
 		}
 		if _, mustExist := findCertainWrite(puts, deletes, o.Start, o.End); mustExist {
-			v.require(RuleNotFound, o.Status != http.StatusNotFound, 0, o.Start, func() string {
+			v.require(RuleNotFound, !o.isAnswered() || o.Value != "", 0, o.Start, func() string {
 				return "key " + o.Key + " before recover:" + v.describeNameOperations([]NameOperation{o})
 			})
 		}
