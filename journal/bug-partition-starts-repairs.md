@@ -25,7 +25,9 @@ for any length of time. Waiting leaves files with one copy in the second case, a
 starts repairs, within the slots. After a further `departure_timeout` the peers expire, and their files can pass the copy limit until they are reconciled. There is no wait
 if a firewall answers with refusals, or if the partition begins while the far gateway is down or no peer is online.
 
+A model tester also showed that a coordinator which restarts during a partition starts the repairs, because the set is only in memory. Taking it from the uptime history was not attempted.
+
 **Tests.** `TestPeersBehindPartitionAreUnknown`, `TestPeersThatVanishWithGatewayAreUnknown`, `TestPartitionEnds`, `TestPartitionPostponesRepairButNoRelease`.
-`TestLongPartitionStartsNoRepair` is an expected failure.
+`TestLongPartitionStartsNoRepair` and `TestPartitionOutlastsRestartOfCoordinator` are expected failures.
 
 **Cost.** After the silent loss of a gateway and a quarter of the peers, repairs start up to 10 minutes later. With fewer peers, they start six heartbeat intervals later.

@@ -91,6 +91,9 @@ func (v *View) addToPartitions(peerID uint64) {
 func (v *View) reviewLostGateways() {
 	now := time.Now()
 	for _, g := range *v.gateways.Load() {
+		if v.settledLinkCount == 0 {
+			g.lossTime = now // This view may be the one that is cut off.
+		}
 		timeout := maxPartitionDuration
 		if g.isRefusing {
 			timeout = min(timeout, v.getPartitionWindow()+failoverTime)

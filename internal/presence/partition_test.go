@@ -179,6 +179,37 @@ func TestLongPartitionStartsNoRepair(t *testing.T) {
 	testutil.ExpectFailure(t, "a partition that lasts over 10 minutes starts repairs", symptom)
 }
 
+func TestPartitionOutlastsRestartOfCoordinator(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		view, gateways := newUnwatchedView(makeAddresses(2), nil)
+		test := &partitionTest{t, view, gateways[0], gateways[1]}
+		test.reportPeers(test.near, true, 21, partitionTestPeerCount)
+		test.loseGateway(test.far)
+		if state, _ := view.GetPeer(1); state == Offline {
+			symptom = errors.New("a peer is offline at once for a view that has never reached one of its gateways")
+		}
+	})
+	testutil.ExpectFailure(t, "a coordinator that starts during a partition starts repairs", symptom)
+}
+
+func TestLongOutageOfCoordinatorMakesNoPeerOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerID, otherPeerID = 1, 2
+		addresses := makeAddresses(3)
+		view, gateways := newUnwatchedView(addresses, nil)
+		test := &partitionTest{T: t, view: view}
+		for range 2 * maxPartitionDuration / time.Second {
+			for _, g := range gateways {
+				test.loseGateway(g)
+			}
+			time.Sleep(time.Second)
+		}
+		test.reportPeers(gateways[slices.Index(addresses, RankGateways(peerID, addresses)[2])], true, otherPeerID, otherPeerID)
+		test.requireState(Unknown, peerID, peerID)
+	})
+}
+
 func TestGatewayWithoutPeersProvesNoAbsence(t *testing.T) {
 	runPartitionTest(t, "the other gateway restarts", func(t *partitionTest) {
 		t.reportPeers(t.far, false, 1, partitionTestPeerCount)

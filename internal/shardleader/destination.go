@@ -108,10 +108,33 @@ func (s *volumeState) getOverdueDestination() uint64 {
 	return s.work.delivery.destinationID
 }
 
-// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime.
+// areOwedCopiesOverdue reports whether the volume's owed copies no longer postpone a repair.
+func (s *volumeState) areOwedCopiesOverdue() bool {
+	return s.getOverdueDestination() != 0 || s.work != nil && s.work.isUrgentOverdue
+}
+
+// hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation.
+func (m *maintenance) hasOutsideDestination(state *volumeState, generation uint64) bool {
+	return m.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(m.peerList, func(peer *peerState) bool {
+		return peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID)
+	})
+}
+
+// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies
+// that files below floor have awaited for that long.
 func (m *maintenance) noteOverdueDelivery(state *volumeState) {
-	if running := state.work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
-		running.isOverdue, state.work.transfer.cancel = true, nil
+	work := state.work
+	if owed := m.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty() {
+		work.urgentTime = time.Time{}
+	} else if work.urgentTime.IsZero() {
+		work.urgentTime = time.Now()
+	}
+	if isOverdue := !work.urgentTime.IsZero() && time.Since(work.urgentTime) >= maxDeliveryTime; isOverdue != work.isUrgentOverdue {
+		work.isUrgentOverdue = isOverdue
+		m.dirty[state] = struct{}{}
+	}
+	if running := work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
+		running.isOverdue, work.transfer.cancel = true, nil
 		m.dirty[state] = struct{}{}
 	}
 }

@@ -65,6 +65,9 @@ type volumeWork struct {
 	// owed is the generations that were owed to some holder at owedTime.
 	owed     seqset.Set
 	owedTime time.Time
+	// urgentTime is since when files below floor have been owed, or zero. isUrgentOverdue is set maxDeliveryTime later.
+	urgentTime      time.Time
+	isUrgentOverdue bool
 }
 
 type holderKey struct{ volumeID, peerID uint64 }
@@ -259,7 +262,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		if !m.getAssessedClass(holder).includes(classExpected) {
 			return ""
 		}
-		if state.getOverdueDestination() != 0 {
+		if state.areOwedCopiesOverdue() {
 			return volume.ListCopies(holder)
 		}
 		return volume.ListCopies(holder).Union(state.listArrivingFiles(holder))

@@ -169,8 +169,9 @@ func (m *maintenance) describeFile(state *volumeState, generation uint64) policy
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		// The copies that are owed during an overdue delivery may all be on slow links.
-		isOverdue := state.getOverdueDestination() != 0 && (state.getOverdueDestination() == holder.PeerID || holder.Owed.Contains(generation))
+		// The holders of overdue owed copies may all be on slow links, so they are the last choice.
+		isOverdue := state.getOverdueDestination() == holder.PeerID ||
+			state.areOwedCopiesOverdue() && holder.Owed.Contains(generation) && m.hasOutsideDestination(state, generation)
 		if isOverdue || state.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}

@@ -22,11 +22,7 @@ func TestSlowDeliveryOfOwedCopyDoesNotBlockRepair(t *testing.T) {
 	for owedCount := 1; owedCount <= 2; owedCount++ {
 		t.Run(fmt.Sprint(owedCount, " owed copies"), func(t *testing.T) {
 			runSimulation(t, layout{12, 12, uint32(3 + owedCount), 4}, func(s *simulation) {
-				file, err := s.storeFile(nil, largeFileSize, 3)
-				s.require(err)
-				s.require(s.commitFile(file))
-				holders := s.listDiskCopies(file)
-				owed := slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })
+				file, holders, owed := s.storeWithOwedCopies()
 				s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
 				time.Sleep(20 * time.Second)
 				s.setOnline(false, holders[1:]...)
@@ -60,4 +56,40 @@ func TestRepairToSlowDownlinkDoesNotBlockAnother(t *testing.T) {
 		}
 	})
 	testutil.ExpectFailure(t, "a repair to a slow downlink delays the next repair of its volume", symptom)
+}
+
+// storeWithOwedCopies returns a file with three copies, its holders, and the holders that are owed it.
+func (s *simulation) storeWithOwedCopies() (file *simulatedFile, holders, owed []uint64) {
+	file, err := s.storeFile(nil, largeFileSize, 3)
+	s.require(err)
+	s.require(s.commitFile(file))
+	holders = s.listDiskCopies(file)
+	return file, holders, slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })
+}
+
+func TestOwedCopiesThatWaitForTaskSlotDoNotBlockRepair(t *testing.T) {
+	runSimulation(t, layout{12, 12, 5, 4}, func(s *simulation) {
+		m := s.leader.Load().maintenance
+		s.require(m.inspectState(s.t.Context(), func() { m.taskCounts[taskCompletion] += taskLimits[taskCompletion] }))
+		file, holders, owed := s.storeWithOwedCopies()
+		s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
+		s.setOnline(false, holders[1:]...)
+		time.Sleep(3 * time.Minute)
+		s.requireReadable(3, file)
+	})
+}
+
+func TestRepairBesideSlowDeliveryUsesOwedHoldersIfNoOtherPeerExists(t *testing.T) {
+	runSimulation(t, layout{6, 6, 6, 4}, func(s *simulation) {
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) {
+				s.peers[request.DestinationPeerId-1].downlink, s.onBatch = slowDownlink, nil
+			}
+		})
+		file, holders, _ := s.storeWithOwedCopies()
+		time.Sleep(20 * time.Second)
+		s.setOnline(false, holders[1:]...)
+		time.Sleep(3 * time.Minute)
+		s.requireReadable(3, file)
+	})
 }
