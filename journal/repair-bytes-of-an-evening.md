@@ -1,0 +1,21 @@
+# Repair bytes of a replayed evening, before and after the fixes of repair
+
+**Method.** Real processes on one machine: 150 peers, two gateways and one coordinator with the default numbers of copies. A generated trace, after its seven days of warm-up, was replayed for
+24 hours in 240 s, which gives each time zone one evening. Small volumes make the number of repair decisions large enough to count. Each version ran under its own `holdfast-lab`, once for each seed,
+while other jobs loaded the machine.
+
+```sh
+holdfast-lab benchmark --peers 150 --hours 24 --time-scale 360 --files 10000 --max-volume-bytes 131072 \
+    --read-rate 100 --upload-rate 0 --disk-scans 1 --seed SEED --json
+```
+
+| Seed | Departures | Stored bytes | Repair bytes, `ba8cc53` | Repair bytes, `8fea49b` |
+| --- | --- | --- | --- | --- |
+| 1 | 235 | 161,115,120 | 1,029,306 | 952,857 |
+| 2 | 221 | 160,099,210 | 1,134,737 | 0 |
+| 3 | 232 | 174,590,731 | 13,938,673 | 14,355,559 |
+| Sum | | 495,805,061 | 16,102,716 (3.2%) | 15,308,416 (3.1%) |
+
+No run had a violation or a sample with an unreachable file. With the default volume size, seed 1 repaired nothing on `ba8cc53`.
+
+Placement is random, so three runs show no difference between the versions. The replay has no partition, full disk or slow holder, which are the cases that the fixes change. Later commits were not replayed.
