@@ -2,6 +2,7 @@ package gatewayd
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,14 +29,18 @@ func (d *daemon) awaitsPeers() bool {
 }
 
 // permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
-func (e peerEvidence) permitsReads(directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
+func (e peerEvidence) permitsReads(address string, directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
+	// Deletes do not wait for a gateway that was removed.
+	if !slices.Contains(directory.GetGatewayAddresses(), address) || isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address) {
+		return false
+	}
 	delay := absentPeerTimeout
 	if e.recordCount >= sufficientPeerCount {
 		delay = min(directory.GetSettings().GetHeartbeatInterval(), maxReconnectDelay) + reconnectMargin
 	}
 	// Earlier catalog versions do not list the revoked credentials.
 	return e.recordCount > 0 && time.Since(e.firstRecordTime) >= delay && directory.HasCatalogVersion(wire.CatalogVersion3) &&
-		e.epochTimeMs <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
+		e.latest.GetEpochTimeMs() <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
 }
 
 // followPeerEvidence accepts credentials for reads while the peers permit it, until a server confirms the directory or ctx ends.
@@ -44,7 +49,7 @@ func (d *daemon) followPeerEvidence(ctx context.Context) {
 	for !d.isDirectoryConfirmed() && syncutil.Sleep(ctx, peerEvidenceInterval) {
 		// The directory is read last, so that it has the revocations of the peers that were counted.
 		evidence, directory := d.revocations.getEvidence(), d.cluster.GetDirectory()
-		if !evidence.permitsReads(directory, d.files.HasTombstone) {
+		if !evidence.permitsReads(d.config.AdvertiseAddress, directory, d.files.HasTombstone) {
 			directory = nil
 		}
 		if directory != accepted {

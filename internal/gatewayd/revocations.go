@@ -2,11 +2,13 @@ package gatewayd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,7 +76,8 @@ type peerEvidence struct {
 	// answerCount peers have answered, of which recordCount are of a release that keeps a record.
 	answerCount, recordCount int
 	firstRecordTime          time.Time
-	epochTimeMs              int64
+	// latest is the latest record's directory, or nil.
+	latest *wire.Directory
 	// lastTombstone is this gateway's latest, or nil.
 	lastTombstone *wire.TimedTombstone
 }
@@ -101,13 +104,28 @@ func openRecord(key crypt.Key, sealed []byte) *wire.RevocationRecord {
 
 // extractRevocations returns the part of a directory, which may be nil, that peers keep.
 func extractRevocations(directory *wire.Directory) *wire.Directory {
-	return (&wire.Directory{CatalogVersion: wire.CatalogVersion3, EpochTimeMs: directory.GetEpochTimeMs()}).MergeRevocations(directory)
+	return (&wire.Directory{
+		CatalogVersion: wire.CatalogVersion3, EpochTimeMs: directory.GetEpochTimeMs(), Version: directory.GetVersion(), GatewayAddresses: directory.GetGatewayAddresses(),
+	}).MergeRevocations(directory)
+}
+
+func isLater(directory, other *wire.Directory) bool {
+	return cmp.Or(cmp.Compare(directory.GetEpochTimeMs(), other.GetEpochTimeMs()), cmp.Compare(directory.GetVersion(), other.GetVersion())) > 0
+}
+
+func deleteReadmitted(revokedIDs []uint64, counts, otherCounts map[uint64]uint32) []uint64 {
+	return slices.DeleteFunc(revokedIDs, func(id uint64) bool { return otherCounts[id] > counts[id] })
 }
 
 // mergeRecords returns stored with what own adds.
 func mergeRecords(stored, own *wire.RevocationRecord) *wire.RevocationRecord {
-	merged := &wire.RevocationRecord{Directory: proto.CloneOf(stored.Directory.MergeRevocations(own.Directory)), LastTombstones: map[string]*wire.TimedTombstone{}}
-	merged.Directory.EpochTimeMs = max(stored.Directory.EpochTimeMs, own.Directory.EpochTimeMs)
+	directory := proto.CloneOf(stored.Directory)
+	directory.RevokedPeerIds = deleteReadmitted(directory.RevokedPeerIds, directory.PeerReadmissionCounts, own.Directory.PeerReadmissionCounts)
+	directory.RevokedInvitationIds = deleteReadmitted(directory.RevokedInvitationIds, directory.InvitationReadmissionCounts, own.Directory.InvitationReadmissionCounts)
+	if isLater(own.Directory, directory) && (own.Directory.EpochTimeMs != directory.EpochTimeMs || !slices.Equal(own.Directory.GatewayAddresses, directory.GatewayAddresses)) {
+		directory.EpochTimeMs, directory.Version, directory.GatewayAddresses = own.Directory.EpochTimeMs, own.Directory.Version, own.Directory.GatewayAddresses
+	}
+	merged := &wire.RevocationRecord{Directory: directory.MergeRevocations(own.Directory), LastTombstones: map[string]*wire.TimedTombstone{}}
 	maps.Copy(merged.LastTombstones, stored.LastTombstones)
 	for address, last := range own.LastTombstones {
 		if !proto.Equal(last.Tombstone, stored.LastTombstones[address].GetTombstone()) {
@@ -238,7 +256,9 @@ func (e *revocationExchange) countAnswer(peerID uint64, stored *wire.RevocationR
 			}
 		}
 	}
-	evidence.epochTimeMs = max(evidence.epochTimeMs, stored.GetDirectory().GetEpochTimeMs())
+	if isLater(stored.GetDirectory(), evidence.latest) {
+		evidence.latest = stored.Directory
+	}
 	if last := stored.GetLastTombstones()[e.address]; last.GetTimeMs() > evidence.lastTombstone.GetTimeMs() {
 		evidence.lastTombstone = last
 	}

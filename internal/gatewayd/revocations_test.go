@@ -48,9 +48,31 @@ func TestMergedRecordLosesNothing(t *testing.T) {
 	}
 }
 
+func TestReadmissionOutlastsRestore(t *testing.T) {
+	makeRecord := func(directory *wire.Directory) *wire.RevocationRecord {
+		return &wire.RevocationRecord{Directory: extractRevocations(directory)}
+	}
+	backup := &wire.Directory{CatalogVersion: wire.CatalogVersion3}
+	revoked := &wire.Directory{CatalogVersion: wire.CatalogVersion3, RevokedPeerIds: []uint64{7}}
+	readmitted := &wire.Directory{CatalogVersion: wire.CatalogVersion3, PeerReadmissionCounts: map[uint64]uint32{7: 1}}
+	stale := makeRecord(revoked)
+	current := mergeRecords(stale, makeRecord(readmitted))
+	for name, restored := range map[string]*wire.Directory{
+		"a gateway has the readmission": backup.MergeRevocations(readmitted).MergeRevocations(stale.Directory),
+		"a peer has the readmission":    backup.MergeRevocations(current.Directory).MergeRevocations(stale.Directory),
+	} {
+		if len(restored.RevokedPeerIds) > 0 {
+			t.Errorf("%s, and the restored directory is {%v}; expected no revocation", name, restored)
+		}
+	}
+	if merged := revoked.MergeRevocations(readmitted); !proto.Equal(merged, revoked) {
+		t.Errorf("the directory with the revocation became {%v}; expected no change", merged)
+	}
+}
+
 func TestPeerEvidencePermitsReads(t *testing.T) {
 	now, tombstone := time.Now(), &wire.TimedTombstone{Tombstone: &wire.Tombstone{Generation: 2}}
-	settledTime := now.Add(-maxReconnectDelay - reconnectMargin)
+	settledTime, own := now.Add(-maxReconnectDelay-reconnectMargin), []string{"own"}
 	for name, test := range map[string]struct {
 		evidence       peerEvidence
 		catalogVersion uint32
@@ -62,11 +84,13 @@ func TestPeerEvidencePermitsReads(t *testing.T) {
 		"one after the timeout":   {peerEvidence{recordCount: 1, firstRecordTime: now.Add(-absentPeerTimeout)}, 3, true},
 		"earlier releases":        {peerEvidence{answerCount: 9}, 3, false},
 		"earlier catalog version": {peerEvidence{recordCount: 3, firstRecordTime: settledTime}, 2, false},
-		"replaced epoch":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, epochTimeMs: 1}, 3, false},
+		"replaced epoch":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{EpochTimeMs: 1, GatewayAddresses: own}}, 3, false},
+		"removed gateway":         {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 6}}, 3, false},
+		"before its registration": {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 4}}, 3, true},
 		"lost tombstone":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, lastTombstone: tombstone}, 3, false},
 	} {
-		directory := &wire.Directory{CatalogVersion: test.catalogVersion, Settings: wire.NewDefaultSettings()}
-		if actual := test.evidence.permitsReads(directory, func(*wire.Tombstone) bool { return false }); actual != test.expected {
+		directory := &wire.Directory{CatalogVersion: test.catalogVersion, Settings: wire.NewDefaultSettings(), Version: 5, GatewayAddresses: own}
+		if actual := test.evidence.permitsReads("own", directory, func(*wire.Tombstone) bool { return false }); actual != test.expected {
 			t.Errorf("%s: permitsReads is %t; expected %t", name, actual, test.expected)
 		}
 	}

@@ -47,6 +47,13 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 	}
 	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
 	err := h.config.Backend.Delete(ctx, current.sha256)
+	if errors.Is(err, gateway.ErrReferenced) && h.config.Names != nil {
+		if isFound, releaseErr := h.config.Names.Store.ReleaseFile(ctx, current.sha256); isFound {
+			if err = releaseErr; err == nil {
+				err = h.config.Backend.Delete(ctx, current.sha256)
+			}
+		}
+	}
 	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !changeguard.IsVersionError(err) {
 		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
 	}

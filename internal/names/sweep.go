@@ -1,6 +1,7 @@
 package names
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ const (
 	// sweepInterval is the mean time between one gateway's sweeps. Concurrent sweeps are harmless.
 	sweepInterval = 5 * time.Minute
 	// releaseInterval is the least time between two batches of released references.
-	releaseInterval = 50 * time.Millisecond
+	releaseInterval      = 50 * time.Millisecond
+	releaseRetryInterval = 10 * time.Second
 )
 
 func (s *Store) sweepPeriodically() {
@@ -34,15 +36,43 @@ func (s *Store) sweepPeriodically() {
 }
 
 func (s *Store) releaseOnDemand(shard *shard) {
+	var retry <-chan time.Time
 	for syncutil.Sleep(s.ctx, releaseInterval) {
 		select {
 		case <-s.ctx.Done():
+			return
 		case <-shard.released:
-			if err := s.releaseReferences(s.ctx, shard); err != nil && s.ctx.Err() == nil {
-				s.config.Logger.Warn("released references remain for the next sweep", "shard", shard.index, "error", err)
+		case <-retry:
+		}
+		if err := s.releaseReferences(s.ctx, shard); err == nil || s.ctx.Err() != nil {
+			retry = nil
+		} else {
+			if retry == nil {
+				s.config.Logger.Warn("released references remain; retrying", "shard", shard.index, "error", err)
 			}
+			retry = time.After(releaseRetryInterval)
 		}
 	}
+}
+
+// ReleaseFile removes the references of a file's deleted names, for a client that is deleting the file by hash. A shard
+// keeps them while a witness is absent. It reports whether there was one.
+func (s *Store) ReleaseFile(ctx context.Context, sha256 [32]byte) (isFound bool, err error) {
+	id := s.config.Key.ComputeFileID(sha256)
+	shards, err := s.listShards(ctx)
+	for _, shard := range shards {
+		err = errors.Join(err, scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_RELEASED), func(_ []byte, entry *wire.FileReference) error {
+			if !bytes.Equal(entry.FileId, id[:]) || len(entry.Reference) != wire.ReferenceSize {
+				return nil
+			}
+			fileShard := s.getFileShard(entry)
+			request := &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference, PrecedesHashDelete: true}
+			_, err := callShard(ctx, fileShard, wire.DeleteFile, request)
+			isFound = true
+			return err
+		}))
+	}
+	return isFound, err
 }
 
 // Sweep aborts the multipart uploads that are idle since uploadCutoff and the changes that began before

@@ -128,6 +128,10 @@ func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRe
 
 // DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
 func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	if request.PrecedesHashDelete {
+		l.hashDeletes.Store(string(request.Reference), true)
+		defer l.hashDeletes.Delete(string(request.Reference))
+	}
 	response, err := l.removeReference(ctx, request)
 	if err != nil {
 		return nil, err

@@ -54,7 +54,8 @@ func (l *Leader) mayEndAcknowledgedFile(command *catalogpb.ShardCommand) bool {
 	case *catalogpb.ShardCommand_AbortUpload:
 		return l.mayHaveLostHistory(command.AbortUpload.VolumeId)
 	case *catalogpb.ShardCommand_RemoveReference:
-		return len(command.RemoveReference.Reference) > 0 && l.mayHaveLostReferences(command.RemoveReference.FileId)
+		_, isForHashDelete := l.hashDeletes.Load(string(command.RemoveReference.Reference))
+		return len(command.RemoveReference.Reference) > 0 && !isForHashDelete && l.mayHaveLostReferences(command.RemoveReference.FileId)
 	case *catalogpb.ShardCommand_Name:
 		return len(command.Name.GetAbortReferences().GetReferences()) > 0 ||
 			slices.ContainsFunc(command.Name.GetSettleReferences().GetRemoved(), func(entry *wire.FileReference) bool {

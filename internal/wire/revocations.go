@@ -37,6 +37,12 @@ func mergeRevokedIDs(ids *[]uint64, counts *map[uint64]uint32, otherIDs []uint64
 		}
 	}
 	*ids = appendMissing(*ids, revokedIDs)
+	// A readmission outdates the revocations that preceded it, wherever they are still on record. It ends none here.
+	for id, count := range otherCounts {
+		if count > (*counts)[id] && !slices.Contains(*ids, id) {
+			setCount(counts, id, count)
+		}
+	}
 }
 
 func setCount(counts *map[uint64]uint32, id uint64, count uint32) {

@@ -25,7 +25,7 @@ const (
 
 type RevocationRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the catalog version, the epoch time and the fields of revocations.
+	// Only the catalog version, the epoch time, the fields of revocations, and the gateways with a version that has them.
 	Directory *Directory `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// By gateway address, the last tombstone on that gateway's disk.
 	LastTombstones map[string]*TimedTombstone `protobuf:"bytes,2,rep,name=last_tombstones,json=lastTombstones,proto3" json:"last_tombstones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

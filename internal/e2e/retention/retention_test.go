@@ -43,10 +43,22 @@ func TestRetentionOutlastsElections(t *testing.T) {
 	filePath := fmt.Sprintf("/v1/files/%x", sha256.Sum256(content))
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, objectPath, content)
+	unwanted := clustertest.MakeContent(1001)
+	unwantedPath := fmt.Sprintf("/v1/files/%x", sha256.Sum256(unwanted))
+	c.RequireStatus(http.StatusOK, http.MethodPut, objectPath+"2", unwanted)
 	c.ApplyToNodes(c.KillNode, append([]string{absent}, coordinators...)...)
 	c.ApplyToNodes(c.StartNode, coordinators...)
 	waitForConfirmation()
 	c.WaitForAnswer(0, http.MethodDelete, objectPath, nil)
+
+	// A delete by hash is refused only for a name that exists. It is pending because of the absent gateway.
+	for _, expected := range []int{http.StatusConflict, http.StatusAccepted} {
+		if response := c.WaitForAnswer(0, http.MethodDelete, unwantedPath, nil); response.StatusCode != expected {
+			t.Fatalf("the delete by hash has status %d: %s; expected %d", response.StatusCode, response.Body, expected)
+		}
+		c.WaitForAnswer(0, http.MethodDelete, objectPath+"2", nil)
+	}
+	c.WaitUntil(func() error { return checkStatus(http.StatusNotFound, unwantedPath) })
 
 	for _, address := range c.Client().GetDirectory().CoordinatorAddresses {
 		c.WaitUntil(func() error {
@@ -68,5 +80,5 @@ func TestRetentionOutlastsElections(t *testing.T) {
 		t.Fatalf("the file has status %d while a witness is absent; expected 200", response.StatusCode)
 	}
 	c.ApplyToNodes(c.StartNode, absent)
-	c.WaitUntil(func() error { releaseReferences(); return checkStatus(http.StatusNotFound, filePath) })
+	c.WaitUntil(func() error { return checkStatus(http.StatusNotFound, filePath) })
 }

@@ -3,12 +3,14 @@
 package revocations
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,7 +46,10 @@ func TestOldDiskWithoutTombstoneServesNothing(t *testing.T) {
 		return err
 	})
 	c.WaitUntil(func() error {
-		_, err := os.Stat(filepath.Join(c.GetNode(holders[1]).DataDirectory, "holdfast-revocations"))
+		record, err := os.ReadFile(filepath.Join(c.GetNode(holders[1]).DataDirectory, "holdfast-revocations"))
+		if err == nil && !strings.Contains(hex.EncodeToString(record), deleted.FileID) {
+			return errors.New("the peer's record lacks the tombstone")
+		}
 		return err
 	})
 	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), gateways)...)
