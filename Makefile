@@ -19,7 +19,7 @@ test:
 # The race detector slows the random fault simulation, so that runs fewer seeds here unless RACE_SEEDS is 200.
 test-race:
 	$(MAKE) test TEST_FLAGS='-race -timeout 20m -skip TestRandomFaultsKeepPromisesAndConverge'
-	$(GO) test -timeout 10m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
+	$(GO) test -timeout 30m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
 test-windows:
