@@ -6,8 +6,8 @@
 
 **Cause.** The retention keeps the file by keeping the deleted name's reference, and nothing retried the release before the next sweep.
 
-**Fix.** On that refusal, the gateway looks for the file among the shards' released references, has those removed despite the retention, and deletes again. A failed release is retried every 10 s.
+**Fix.** Before it deletes a file that has references, the gateway looks for it among the shards' released ones, and has those removed despite the retention. Doing that after the refusal failed, because the refusal is final for an idempotency key. A failed release is retried every 10 s.
 
 **Test.** `TestRetentionOutlastsElections` in `internal/e2e/retention`.
 
-**Cost.** A delete by hash that gets 409 makes one more call to each shard. `holdfast rm --dry-run`, and the name count in the list of copies, still count the retained reference.
+**Cost.** A delete by hash makes one more lookup and, if the file has names, one more call to each shard. `holdfast rm --dry-run`, and the name count in the list of copies, still count the retained reference.

@@ -53,7 +53,8 @@ func TestRetentionOutlastsElections(t *testing.T) {
 
 	// A delete by hash is refused only for a name that exists. It is pending because of the absent gateway.
 	for _, expected := range []int{http.StatusConflict, http.StatusAccepted} {
-		if response := c.WaitForAnswer(0, http.MethodDelete, unwantedPath, nil); response.StatusCode != expected {
+		key := fmt.Sprintf("request-that-expects-%d", expected)
+		if response := c.WaitForAnswer(0, http.MethodDelete, unwantedPath, nil, "Idempotency-Key", key); response.StatusCode != expected {
 			t.Fatalf("the delete by hash has status %d: %s; expected %d", response.StatusCode, response.Body, expected)
 		}
 		c.WaitForAnswer(0, http.MethodDelete, objectPath+"2", nil)
