@@ -49,3 +49,25 @@ func TestManySlowPeersDoNotDelayOtherCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowDestinationGetsNoRepeatedParts(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const fileCount, partCount = 12, 3
+		c.peers[1].downlink.Store(wire.PartSize / 8)
+		ctx, cancel := context.WithTimeout(t.Context(), fileCount*partCount*10*time.Second)
+		defer cancel()
+		var jobs sync.WaitGroup
+		for seed := range uint64(fileCount) {
+			file := c.addFile(seed, partCount*partBytes, 1)
+			jobs.Go(func() {
+				if !copyTestFiles(ctx, g, 1, 2, file) {
+					t.Errorf("file %d was not copied in 125%% of the link's time", seed)
+				}
+			})
+		}
+		if jobs.Wait(); c.peers[1].appendCount.Load() != fileCount*partCount {
+			t.Errorf("the peer got %d parts; expected %d", c.peers[1].appendCount.Load(), fileCount*partCount)
+		}
+		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
+	})
+}

@@ -46,13 +46,31 @@ type CopyReservation struct {
 }
 
 // ReserveCopyBacklog waits until a part of length bytes may be read from source for the peer. The caller must call Release.
-func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64) (*CopyReservation, error) {
+// hasBegun is shared by the parts of a file, and nil if it has only one. A slow peer finishes such files before it begins
+// others, because each partial write that waits must be refreshed.
+func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64, hasBegun *atomic.Bool) (*CopyReservation, error) {
+	isContinuation := false
+	defer func() {
+		if isContinuation {
+			p.continuationCount.Add(-1)
+		}
+	}()
 	for {
+		if !isContinuation && hasBegun != nil && hasBegun.Load() {
+			isContinuation = true
+			p.continuationCount.Add(1)
+		}
 		backlog, limit := p.copyBacklog.Load(), int64(copyBacklogBytes)
 		if !p.DestinationPace.isFast() {
 			limit = wire.PartSize / 2 // One part exceeds it.
 		}
+		if hasBegun != nil && !isContinuation && p.DestinationPace.IsSlow() && p.continuationCount.Load() > 0 {
+			limit = 0
+		}
 		if backlog < limit && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {
+			if hasBegun != nil {
+				hasBegun.Store(true)
+			}
 			timeout := copyReservationTimeout
 			if source.SourcePace.IsSlow() {
 				timeout = 0

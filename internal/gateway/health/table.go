@@ -115,6 +115,8 @@ type Peer struct {
 	copyWindow *semaphore.Weighted
 	// copyBacklog is the bytes of the reservations for background writes.
 	copyBacklog atomic.Int64
+	// continuationCount is the number of parts that wait for a reservation, and whose files have had one.
+	continuationCount atomic.Int64
 	// SourcePace and DestinationPace describe the peer's background reads and writes.
 	SourcePace, DestinationPace CopyPace
 	// slowUntil is nil unless the peer has been a slow source.
