@@ -11,3 +11,6 @@
 **Test.** `TestRetentionOutlastsElections` in `internal/e2e/retention`.
 
 **Cost.** A delete by hash makes one more lookup and, if the file has names, one more call to each shard. `holdfast rm --dry-run`, and the name count in the list of copies, still count the retained reference.
+
+**Interrupted uploads.** The same tester found that their delete by hash got 503, because the retention refused the abort. It now passes (`TestDeleteByHashEndsRetainedUpload` in `internal/shardleader`).
+A leave from such a volume still waits, and now says why: the upload may have been acknowledged, and nothing repairs a pending generation, so its holders may have the only copies.

@@ -87,7 +87,7 @@ type Leader struct {
 	status        atomic.Pointer[wire.ShardStatus]
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
-	// hashDeletes has, as strings, the references that are being removed for a delete by hash.
+	// hashDeletes has the references, as strings, and the uploadKeys that are being removed for a delete by hash.
 	hashDeletes sync.Map
 	// replacements merges the evictions that uploads of one file wait for.
 	replacements singleflight.Group

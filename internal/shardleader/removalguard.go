@@ -52,7 +52,8 @@ func (g guardedGroup) Propose(ctx context.Context, data []byte) (any, error) {
 func (l *Leader) mayEndAcknowledgedFile(command *catalogpb.ShardCommand) bool {
 	switch command := command.Command.(type) {
 	case *catalogpb.ShardCommand_AbortUpload:
-		return l.mayHaveLostHistory(command.AbortUpload.VolumeId)
+		_, isForHashDelete := l.hashDeletes.Load(uploadKey{command.AbortUpload.VolumeId, command.AbortUpload.Generation})
+		return !isForHashDelete && l.mayHaveLostHistory(command.AbortUpload.VolumeId)
 	case *catalogpb.ShardCommand_RemoveReference:
 		_, isForHashDelete := l.hashDeletes.Load(string(command.RemoveReference.Reference))
 		return len(command.RemoveReference.Reference) > 0 && !isForHashDelete && l.mayHaveLostReferences(command.RemoveReference.FileId)
@@ -72,6 +73,8 @@ func (l *Leader) needsConfirmation(command *catalogpb.ShardCommand) bool {
 	switch command := command.Command.(type) {
 	case *catalogpb.ShardCommand_RemoveReference:
 		return l.mayHaveLostReferences(command.RemoveReference.FileId)
+	case *catalogpb.ShardCommand_AbortUpload:
+		return l.mayHaveLostHistory(command.AbortUpload.VolumeId)
 	case *catalogpb.ShardCommand_ChangeHolder:
 		return command.ChangeHolder.Change == catalogpb.ChangeHolder_CHANGE_BEGIN_DROP && l.mayHaveLostHistory(command.ChangeHolder.VolumeId)
 	case *catalogpb.ShardCommand_EvictCopies:

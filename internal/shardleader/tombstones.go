@@ -65,6 +65,9 @@ func (l *Leader) endPendingUpload(ctx context.Context, pending *wire.FileVersion
 		}
 	}
 	if isPending() {
+		key := uploadKey{pending.VolumeId, pending.Generation}
+		l.hashDeletes.Store(key, true)
+		defer l.hashDeletes.Delete(key)
 		abort := &catalogpb.AbortUpload{VolumeId: pending.VolumeId, Generation: pending.Generation}
 		_, err = catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: abort}})
 	}

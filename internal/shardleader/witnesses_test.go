@@ -172,6 +172,20 @@ func TestWitnessThatReturnsAfterTimeoutSavesFile(t *testing.T) {
 	}
 }
 
+func TestDeleteByHashEndsRetainedUpload(t *testing.T) {
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file, err := s.storeFile(nil, volumeFileSize, 3)
+		s.require(err)
+		s.confirmWithoutWitness()
+		response, err := s.leader.Load().DeleteFile(s.t.Context(), &wire.DeleteFileRequest{
+			FileId: file.id, Expected: &wire.FileVersion{}, Pending: &wire.FileVersion{VolumeId: file.volumeID, Generation: file.generation},
+		})
+		if !response.GetIsPendingDead() || err != nil {
+			s.t.Errorf("the delete returned {%v} and %v; expected a dead upload", response, err)
+		}
+	})
+}
+
 func TestRetentionEnds(t *testing.T) {
 	t.Parallel()
 	delegateSimulation(t)
