@@ -48,7 +48,7 @@ type Options struct {
 	Token string
 	// HTTPClient replaces the default HTTP client.
 	HTTPClient *http.Client
-	// MaxAttempts limits the requests of one operation. The default is three per gateway; 1 disables retries.
+	// MaxAttempts limits the failed requests of one operation. The default is three per gateway; 1 disables retries.
 	MaxAttempts int
 	// RetryDelay is the wait after every gateway has failed once; it doubles each round. The default is 500 ms.
 	// A longer Retry-After takes precedence, up to 10 s.
@@ -140,8 +140,8 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	var lastErr error
 	var lastResponse *Error
 	var silentSince time.Time
-	stuckTimeout := stuckIntervals * c.options.ProbeInterval
-	for attemptIndex := range c.options.MaxAttempts {
+	stuckTimeout, maxAttempts := stuckIntervals*c.options.ProbeInterval, c.options.MaxAttempts
+	for attemptIndex := 0; attemptIndex < maxAttempts; attemptIndex++ {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
 			if lastResponse != nil {
 				delay = max(delay, lastResponse.RetryAfter)
@@ -155,19 +155,19 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 			delay *= 2
 		}
 		current := &attempt{client: c, gateway: gateways[attemptIndex%len(gateways)], kind: kind, silentSince: silentSince}
-		for index := attemptIndex + 1; index < min(attemptIndex+len(gateways), c.options.MaxAttempts); index++ {
+		for index := attemptIndex + 1; index < min(attemptIndex+len(gateways), maxAttempts); index++ {
 			current.successors = append(current.successors, gateways[index%len(gateways)])
 		}
 		// Only the first round has alternatives, so that a wrong verdict on a gateway cannot fail the operation.
 		if roundLength := min(len(gateways), c.options.MaxAttempts); kind != operationWrite && attemptIndex < roundLength {
 			current.alternatives = gateways[attemptIndex+1 : roundLength]
 		}
-		// The last attempt has no timeout, so that a slow request cannot fail by it.
-		if attemptIndex+1 < c.options.MaxAttempts {
+		if c.options.MaxAttempts > 1 {
 			current.stuckTimeout = stuckTimeout
 		}
 		if lastErr = current.runOperation(ctx, operation); errors.Is(lastErr, errStuck) {
-			stuckTimeout *= 2
+			// The gateway gets another turn, so that a slow request cannot fail by the timeout.
+			stuckTimeout, maxAttempts = 2*stuckTimeout, maxAttempts+len(gateways)
 		}
 		if lastErr == nil {
 			return nil

@@ -10,7 +10,7 @@ import (
 
 type idempotencyContextKey struct{}
 
-// ReplacesHeader has the only version of an object, a file or a bucket's settings that a change may replace. A gateway
+// ReplacesHeader lists the only versions of an object, a file or a bucket's settings that a change may replace. A gateway
 // refuses any other with status 428 and the current version. So a request that a proxy delivers after its client gave up
 // destroys no later write. It lacks the prefix X-Holdfast-, with which earlier releases would refuse it.
 const ReplacesHeader = "Holdfast-Replaces"
@@ -18,9 +18,9 @@ const ReplacesHeader = "Holdfast-Replaces"
 const (
 	// noVersion is a value of ReplacesHeader that matches nothing.
 	noVersion = "none"
-	// maxVersionCount is the number of versions that a change names. If other writers have replaced all of them in
-	// time, it omits ReplacesHeader, because it might never pass.
-	maxVersionCount = 3
+	// maxVersionCount is the number of versions that a change names, of which a move needs two. If other writers have
+	// replaced them in time, it omits ReplacesHeader, because it might never pass.
+	maxVersionCount = 4
 )
 
 // changeState is shared by the attempts of one change, which do not overlap.
@@ -60,7 +60,7 @@ func (c *changeState) adoptVersion(err error) bool {
 	if c == nil || !ok || response.Version == "" || c.versionCount > maxVersionCount {
 		return false
 	}
-	c.version = response.Version
+	c.version += ", " + response.Version
 	c.versionCount++
 	return true
 }

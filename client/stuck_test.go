@@ -45,7 +45,7 @@ func TestSlowRequestSucceedsAfterItsTimeouts(t *testing.T) {
 		case <-time.After(5 * stuckIntervals * client.options.ProbeInterval):
 			serveFile(writer, request)
 		}
-	})
+	}, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
 	client.options.ProbeInterval = 20 * time.Millisecond
 	if _, err := client.Stat(t.Context(), testHash); err != nil {
 		t.Fatalf("after %d requests: %v", readCount.Load(), err)

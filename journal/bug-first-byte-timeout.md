@@ -8,6 +8,9 @@
 
 **Fix.** The S3 endpoint sends these two clients `100 Continue` every 3 s meanwhile. Python takes 102 and 103 for the final status. nginx 1.22 relays the rest of such a connection unparsed, so the final response closes it.
 
+A model tester broke the first version with a caching nginx, which removes or adds a range and turns HEAD into GET. The relayed answer was then not the client's, and `aws s3 cp` wrote a corrupt file.
+Only a request whose signature covers its method, range and conditions now gets interim responses (`TestOnlySignedRequestsCountAsUnaltered`). An upload's response had also lost its `Connection: close`, so it hung in nginx.
+
 **Rejected.** Interim responses for every client: Go before 1.23 accepts only five, and that relay cannot work for a browser that speaks HTTP/2 to nginx.
 
 **Tests.** `TestLongDownloadKeepsItsClientWaiting`, `TestLongUploadKeepsItsClientWaiting` and `TestReadLoopSendsInterimResponseAtOnce`.

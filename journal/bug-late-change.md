@@ -40,14 +40,15 @@ An unconditional put, a delete and a change of a bucket take up to two more roun
 **Requests that are all held.** If a proxy holds every attempt and the client gives up, no record refuses them. Our client therefore sends `Holdfast-Replaces`, first with
 no version. A gateway answers 428 with the version that the change would destroy, and checks it again under the fence. A held request cannot name a later write.
 `TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
-A deadline instead would refuse large uploads behind a buffering proxy. After three lost races the client omits the header, because one of N writers would pass in each round.
+A deadline instead would refuse large uploads behind a buffering proxy. After four refusals the client omits the header, because one of N writers would pass in each round.
 
 **An outage hides the disconnect.** A model tester dropped a gateway's packets for 2 s, interrupted `rm -r` and ran `put`. The reset was lost, so the gateway took a new fence after the `put`.
 The named version fixes that for our client. For the others, a gateway that finds the object written over 250 ms after the client's last byte first probes the client by TCP keepalive, and waits for a repeated FIN
-(`TestChangeOfSilentClientKeepsLaterUpload`). Such a change takes twice as long plus a second, and at most 10 s more. Refusing it without a probe failed concurrent uploads of one key on a busy machine.
+(`TestChangeOfSilentClientKeepsLaterUpload`). Such a change takes twice as long plus a second. After 9 s of silence it gets 503, because a model tester's FIN came 20 s after a shorter wait.
+The same tester showed that a move took its source from a later `put`; that version is now checked too. Refusing it without a probe failed concurrent uploads of one key on a busy machine.
 
 **Repeated uploads by hash.** Two model testers found that a late attempt pinned a file that had a name by then, and wrote copies that an outage of the catalog then served. The leader now checks the key at the intent, and a recorded key never adds the reference.
 
 **What remains.** For any other client's held request, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
-must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a move or a change of metadata; none of these destroys content. A command that the leader proposed before its deadline can commit just after the 503, but
+must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a change of metadata; neither destroys content. A command that the leader proposed before its deadline can commit just after the 503, but
 never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

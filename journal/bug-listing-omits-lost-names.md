@@ -6,7 +6,7 @@
 
 **Cause.** Only reads of single names asked whether the shard may have lost some.
 
-**Fix.** Listings of objects, uploads and buckets ask too, and so does the check that a bucket is empty. `put` opts out, because it takes no absence for a fact.
+**Fix.** Listings of objects, uploads, parts and buckets ask too, and so does the check that a bucket is empty. `put` opts out, because it takes no absence for a fact.
 
 **Test.** `TestRestartedGatewayRevealsLostName`.
 

@@ -5,6 +5,7 @@
 **Cause.** The gateway compared its clients' demand by their connections' addresses.
 
 **Fix.** If a connection comes from a private address, the client is the last entry of `X-Forwarded-For`, which the shipped nginx configuration now sets.
+The first version copied the request, which hid its trailers from the check of digests, as a model tester found.
 
 **Test.** `TestLightClientOfAProxyIsNotRefusedForAHeavyOne`.
 

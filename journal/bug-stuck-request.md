@@ -4,7 +4,8 @@
 
 **Cause.** The client left only a gateway that failed its probes, because no fixed timeout fits a large file.
 
-**Fix.** An attempt without progress ends after 45 s, plus the time that slow peers need for its body. The timeout doubles, and the last attempt has none, so a slow request still succeeds.
+**Fix.** An attempt without progress ends after 45 s, plus the time that slow peers need for its body. The timeout doubles, and such an attempt does not count, so a slow request still succeeds.
+Exempting only the last attempt failed a slow download when that one went to a stopped gateway, as a model tester showed.
 
 **Tests.** `TestStuckRequestOnALiveGatewayIsRepeated` and `TestSlowRequestSucceedsAfterItsTimeouts`.
 

@@ -26,18 +26,18 @@ func WithClient(ctx context.Context, address net.Addr) context.Context {
 	return withHost(ctx, host)
 }
 
-// WithForwardedClient returns request, with the client that a proxy on a private network names last in X-Forwarded-For.
+// WithForwardedClient returns request's context, with the client that a proxy on a private network names last in X-Forwarded-For.
 // The value affects only priorities.
-func WithForwardedClient(request *http.Request) *http.Request {
+func WithForwardedClient(request *http.Request) context.Context {
 	values := request.Header["X-Forwarded-For"]
 	if len(values) == 0 {
-		return request
+		return request.Context()
 	}
 	if proxy, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !proxy.Addr().IsLoopback() && !proxy.Addr().IsPrivate() {
-		return request
+		return request.Context()
 	}
 	last := values[len(values)-1]
-	return request.WithContext(withHost(request.Context(), strings.TrimSpace(last[strings.LastIndexByte(last, ',')+1:])))
+	return withHost(request.Context(), strings.TrimSpace(last[strings.LastIndexByte(last, ',')+1:]))
 }
 
 func withHost(ctx context.Context, host string) context.Context {

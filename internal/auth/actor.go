@@ -14,7 +14,7 @@ type Actor struct {
 	*Credential
 	// IdempotencyKey is the value that all attempts of the request share, or empty if the client sent none.
 	IdempotencyKey string
-	// ReplacedVersion is the only version that the request may destroy, or empty if it may destroy any.
+	// ReplacedVersion lists the only versions that the request may destroy, or empty if it may destroy any.
 	ReplacedVersion string
 	// ArrivedAt is when the gateway had the request's header.
 	ArrivedAt          time.Time
@@ -23,11 +23,11 @@ type Actor struct {
 
 type actorKey struct{}
 
-// NewActorContext returns request's context with an Actor.
-func NewActorContext(request *http.Request, credential *Credential, requestID string) context.Context {
+// NewActorContext returns ctx with the Actor of request.
+func NewActorContext(ctx context.Context, request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
 	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
-	return context.WithValue(request.Context(), actorKey{}, &Actor{
+	return context.WithValue(ctx, actorKey{}, &Actor{
 		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // The gateway has just resumed, and receives the revocation only after the coordinator has reported its version.
 func TestCheckCredentialWaitsForReportedVersion(t *testing.T) {
-	ctx := auth.NewActorContext(httptest.NewRequestWithContext(t.Context(), "DELETE", "/", nil), &auth.Credential{AccessKey: "curator"}, "")
+	ctx := auth.NewActorContext(t.Context(), httptest.NewRequestWithContext(t.Context(), "DELETE", "/", nil), &auth.Credential{AccessKey: "curator"}, "")
 	callCount := 0
 	getDirectory := func() *wire.Directory {
 		if callCount++; callCount < 5 {

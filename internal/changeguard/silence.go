@@ -2,6 +2,7 @@ package changeguard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 	silenceMargin = 250 * time.Millisecond
 	// probeInterval is the least that Linux allows between keepalive probes.
 	probeInterval = time.Second
-	// maxProbeTime is the longest outage that a gateway's call to a shard outlasts.
+	// maxProbeTime bounds the wait. A client that has been silent for longer must repeat its request.
 	maxProbeTime = 10 * time.Second
 )
 
@@ -31,14 +32,17 @@ func GetSilence(ctx context.Context) (start, end time.Time) {
 // that has reset the connection answers with another reset. A lost FIN is sent again within the time that has passed since.
 func ProbeClient(ctx context.Context) error {
 	connection, _ := ctx.Value(connectionKey{}).(Connection)
-	duration := min(inspectSocket(connection.Socket).idleTime+probeInterval, maxProbeTime)
+	duration := inspectSocket(connection.Socket).idleTime + probeInterval
+	if duration > maxProbeTime {
+		return fmt.Errorf("the client has been silent for over %v", maxProbeTime-probeInterval)
+	}
 	defer setKeepaliveInterval(connection.Socket, probeInterval)()
 	syncutil.Sleep(ctx, duration)
 	if err := CheckClient(ctx); err != nil {
 		return err
 	}
-	if inspectSocket(connection.Socket).acknowledgementAge > duration {
-		return fmt.Errorf("the client has acknowledged no probe in %v", duration)
+	if inspectSocket(connection.Socket).acknowledgementAge > min(duration, 2*probeInterval) {
+		return errors.New("the client acknowledges no probe")
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/selwyn-commons/holdfast/internal/auth"
 )
 
@@ -38,7 +40,7 @@ func CheckVersion(ctx context.Context, fields ...any) error {
 		return nil
 	}
 	digest := sha256.Sum256(fmt.Appendln(nil, fields...))
-	if version := fmt.Sprintf("%x", digest[:16]); version != auth.GetActor(ctx).ReplacedVersion {
+	if version := fmt.Sprintf("%x", digest[:16]); !httpguts.HeaderValuesContainsToken([]string{auth.GetActor(ctx).ReplacedVersion}, version) {
 		return &VersionError{version}
 	}
 	return nil

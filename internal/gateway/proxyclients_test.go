@@ -25,7 +25,7 @@ func TestLightClientOfAProxyIsNotRefusedForAHeavyOne(t *testing.T) {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 			request.RemoteAddr = "10.0.0.1:1"
 			request.Header.Set("X-Forwarded-For", forwardedFor)
-			return admission.WithForwardedClient(request).Context()
+			return admission.WithForwardedClient(request)
 		}
 		var readers sync.WaitGroup
 		defer readers.Wait()

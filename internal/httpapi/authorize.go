@@ -65,7 +65,7 @@ func (h *Handler) authorizeRequest(current *exchange, found *operation) (err err
 		err = h.authorizeByName(current, found.scope, current.credential.CheckCluster())
 	}
 	if found.permission >= permissionWrite {
-		current.ctx = auth.NewActorContext(current.request, current.credential, current.requestID)
+		current.ctx = auth.NewActorContext(current.ctx, current.request, current.credential, current.requestID)
 		auth.GetActor(current.ctx).ReplacedVersion = current.request.Header.Get(client.ReplacesHeader)
 	}
 	return err

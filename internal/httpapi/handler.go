@@ -154,8 +154,7 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	request = admission.WithForwardedClient(request)
-	current := exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID()}
+	current := exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID()}
 	// No cache may store a response, unless its operation replaces Cache-Control.
 	header := writer.Header()
 	header["X-Request-Id"], header["Cache-Control"] = []string{current.requestID}, noStoreValue

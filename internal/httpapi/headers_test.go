@@ -16,7 +16,7 @@ func TestUnverifiableFramingIsRefused(t *testing.T) {
 	for _, test := range []struct {
 		protocol, field string
 		status          int
-	}{{"HTTP/1.1", "Trailer: Content-MD5\r\n", 400}, {"HTTP/1.1", "", 400}, {"HTTP/1.0", "", 411}} {
+	}{{"HTTP/1.1", "Trailer: Content-MD5\r\n", 400}, {"HTTP/1.1", "", 400}, {"HTTP/1.1", "X-Forwarded-For: 192.0.2.1\r\n", 400}, {"HTTP/1.0", "", 411}} {
 		connection, err := testutil.DialListener(t.Context(), server.listener)
 		testutil.RequireNoError(t, err)
 		fmt.Fprintf(connection, format, test.protocol, writerToken, test.field)

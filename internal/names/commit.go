@@ -174,8 +174,8 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			return s.submitChange(ctx, shard, change)
 		})
 		if errors.Is(err, errWrittenInSilence) {
-			if probeErr := changeguard.ProbeClient(ctx); probeErr != nil {
-				return nil, fmt.Errorf("%w: %w, and %w", gateway.ErrUnavailable, err, probeErr)
+			if err := probeClient(ctx); err != nil {
+				return nil, err
 			}
 			hasProbed, startedAt = true, time.Now()
 			continue

@@ -85,6 +85,9 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 			write.checkExisting = refuseOtherContent(destination, object.Sha256)
 		}
 		if options.IsMove {
+			if err := checkMovedVersion(ctx, object.Reference); err != nil {
+				return err
+			}
 			write.change.SourceReference = object.Reference
 		}
 		var result *wire.NameResult

@@ -115,8 +115,7 @@ func (s *Store) ListParts(ctx context.Context, name Name, uploadID string) (uplo
 	if _, err = s.StatUpload(ctx, name, uploadID); err != nil {
 		return nil, nil, err
 	}
-	// A completion names its parts, so it fails if one is lost.
-	err = scanRecords(AllowIncompleteListings(ctx), shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), func(key []byte, object *Object) error {
+	err = scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), func(key []byte, object *Object) error {
 		parts = append(parts, Part{int(binary.BigEndian.Uint16(key[len(key)-2:])), object})
 		return nil
 	})

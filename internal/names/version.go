@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -32,10 +34,31 @@ func (s *Store) checkSilence(ctx context.Context, name Name) error {
 		return nil
 	}
 	reference, err := s.readReference(ctx, name)
-	if start, _ := changeguard.GetSilence(ctx); reference != nil && time.UnixMilli(wire.GetReferenceTime(reference)).After(start) {
+	if reference != nil && isWrittenInSilence(ctx, reference) {
 		return errWrittenInSilence
 	}
 	return err
+}
+
+func isWrittenInSilence(ctx context.Context, reference []byte) bool {
+	start, end := changeguard.GetSilence(ctx)
+	return start.Before(end) && time.UnixMilli(wire.GetReferenceTime(reference)).After(start)
+}
+
+// probeClient is the answer to errWrittenInSilence.
+func probeClient(ctx context.Context) error {
+	if err := changeguard.ProbeClient(ctx); err != nil {
+		return fmt.Errorf("%w: %w, and %w; repeat the request", gateway.ErrUnavailable, errWrittenInSilence, err)
+	}
+	return nil
+}
+
+// checkMovedVersion fails if the version that a move would take from its source may have been written after its client left.
+func checkMovedVersion(ctx context.Context, reference []byte) error {
+	if !changeguard.NeedsVersion(ctx) && isWrittenInSilence(ctx, reference) {
+		return probeClient(ctx)
+	}
+	return changeguard.CheckVersion(ctx, reference)
 }
 
 // readReference returns nil if the name has no object, and with an error.

@@ -34,7 +34,7 @@ func (e *exchange) authorizeCredential(found *operation, isRead bool) error {
 	if isRead {
 		return nil
 	}
-	e.ctx = auth.NewActorContext(e.request, credential, e.requestID)
+	e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
 	return credential.CheckWrite()
 }
 

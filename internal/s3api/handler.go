@@ -93,11 +93,17 @@ type exchange struct {
 	// xmlMemoryBytes is the request's share of xmlMemory.
 	xmlMemory      *semaphore.Weighted
 	xmlMemoryBytes int64
+	// hasSentInterim is set by startInterimResponses.
+	hasSentInterim bool
 }
 
 func (e *exchange) setStatus(status int) {
 	if e.status = status; e.body != nil {
 		e.body.Finish(false)
+	}
+	// After an interim response, nginx relays this connection's bytes until it closes.
+	if e.hasSentInterim {
+		e.writer.Header().Set("Connection", "close")
 	}
 }
 
@@ -122,8 +128,7 @@ func (e *exchange) writeEmpty(status int) error {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	request = admission.WithForwardedClient(request)
-	e := &exchange{ctx: request.Context(), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: h.xmlMemory}
+	e := &exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: h.xmlMemory}
 	defer func() {
 		if e.xmlMemoryBytes > 0 {
 			h.xmlMemory.Release(e.xmlMemoryBytes)

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,18 +18,27 @@ const interimInterval = 3 * time.Second
 // only five, and nginx passes them on correctly only over HTTP/1.1.
 func (e *exchange) startInterimResponses() (stop func()) {
 	userAgent := e.request.UserAgent()
-	if e.request.Proto != "HTTP/1.1" || !strings.HasPrefix(userAgent, "aws-cli/") && !strings.Contains(userAgent, "Botocore/") {
+	if e.request.Proto != "HTTP/1.1" || !strings.HasPrefix(userAgent, "aws-cli/") && !strings.Contains(userAgent, "Botocore/") || !e.isUnalteredRequest() {
 		return func() {}
 	}
-	var hasSent bool
-	stopTimer := syncutil.StartPeriodic(interimInterval, func() {
-		hasSent = true
+	return syncutil.StartPeriodic(interimInterval, func() {
+		e.hasSentInterim = true
 		e.writer.WriteHeader(http.StatusContinue)
 	})
-	return func() {
-		// After an interim response, nginx relays this connection's bytes until it closes.
-		if stopTimer(); hasSent {
-			e.writer.Header().Set("Connection", "close")
+}
+
+// isUnalteredRequest reports whether a signature shows that no proxy has changed what the request asks for. After an interim
+// response nginx passes on the answer to its own request, from which a cache may have removed the range, or added one.
+func (e *exchange) isUnalteredRequest() bool {
+	// A presigned URL does not cover the headers that its client sends.
+	if e.signature == nil || e.signature.isPresigned {
+		return false
+	}
+	signed := strings.Split(e.signature.signedHeaders, ";")
+	for name := range e.request.Header {
+		if (name == "Range" || strings.HasPrefix(name, "If-")) && !slices.Contains(signed, strings.ToLower(name)) {
+			return false
 		}
 	}
+	return true
 }

@@ -66,6 +66,10 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 			_, err := archive.PutObject(ctx, name, bytes.NewReader([]byte("old")), 3, client.PutOptions{Overwrite: true})
 			return err
 		},
+		"move": func(archive *client.Client, name client.Name) error {
+			_, err := archive.MoveObject(ctx, c.statObject(name.Key), client.Name{Bucket: bucket, Key: "moved"}, client.CopyOptions{})
+			return err
+		},
 		"copy": func(archive *client.Client, name client.Name) error {
 			_, err := archive.CopyObject(ctx, source, name, client.CopyOptions{Overwrite: true})
 			return err

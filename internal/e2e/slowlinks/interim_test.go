@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,34 +36,39 @@ func TestLongDownloadKeepsItsClientWaiting(t *testing.T) {
 	for _, name := range c.ListNodes(localcluster.RolePeer) {
 		c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(name).DataDirectory, "--uplink", "200kbit/s")
 	}
-	requireInterimResponse(c, http.MethodGet, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // That is boto3's timeout.
+	defer cancel()
+	response, err := sendBotoRequest(ctx, c, http.MethodGet, nil, cancel)
+	if err == nil {
+		c.Require(response.Body.Close())
+		t.Fatalf("status %d precedes any interim response", response.StatusCode)
+	} else if !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
 }
 
-// The upload waits for the paused coordinator until its call times out.
+// The upload waits for the paused coordinator until its call times out. nginx needs the end of the connection.
 func TestLongUploadKeepsItsClientWaiting(t *testing.T) {
 	c := startCluster(t, 1000)
 	c.ApplyToNodes(c.PauseNode, c.ListNodes(localcluster.RoleCoordinator)...)
-	requireInterimResponse(c, http.MethodPut, clustertest.MakeContent(1000))
+	var interimCount atomic.Int32
+	response, err := sendBotoRequest(t.Context(), c, http.MethodPut, clustertest.MakeContent(1000), func() { interimCount.Add(1) })
+	c.Require(err)
+	if c.Require(response.Body.Close()); interimCount.Load() == 0 || !response.Close {
+		t.Errorf("status %d follows %d interim responses, and Close is %v; expected some, and true", response.StatusCode, interimCount.Load(), response.Close)
+	}
 }
 
-// requireInterimResponse sends boto3's request for the film, and expects an interim response within its timeout.
-func requireInterimResponse(c *clustertest.Cluster, method string, body []byte) {
+// sendBotoRequest sends boto3's request for the film.
+func sendBotoRequest(ctx context.Context, c *clustertest.Cluster, method string, body []byte, onInterim func()) (*http.Response, error) {
 	c.T.Helper()
-	ctx, cancel := context.WithTimeout(c.T.Context(), time.Minute)
-	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		cancel()
+		onInterim()
 		return nil
 	}})
 	request, err := http.NewRequestWithContext(ctx, method, c.Manifest().S3.Endpoints[0]+"/videos/film", bytes.NewReader(body))
 	c.Require(err)
 	c.SignS3Request(request)
 	request.Header.Set("User-Agent", "Boto3/1.35.0 Botocore/1.35.0")
-	response, err := http.DefaultClient.Do(request)
-	if err == nil {
-		c.Require(response.Body.Close())
-		c.T.Fatalf("the %s has status %d before any interim response", method, response.StatusCode)
-	} else if !errors.Is(err, context.Canceled) {
-		c.T.Fatal(err)
-	}
+	return http.DefaultClient.Do(request)
 }
