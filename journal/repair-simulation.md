@@ -26,3 +26,5 @@ The gateways are mocks, so partitions are not simulated.
 | The second read of a failed copy | `reconcileDamage` returns at once | 0 |
 
 The simulation does not detect the last two. A discarded repair is repeated once the deletes stop, and a reconstruction or a rewrite can replace the second read.
+
+**Runs.** On `dc32493`, 1503 seeds of the third test and 498 of the first ended without a failure. Both runs were stopped for lack of time before 2,000.
