@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
@@ -146,7 +147,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.open()
 	defer c.Stop()
 	defer c.client.Close()
-	c.requireStoredContent()
+	c.requireStoredContent(c.listStoredKeys())
 	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile)
 	c.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
@@ -160,8 +161,14 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.destroyCoordinators()
 	c.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
 	c.waitForPeersOnline(storedPeerCount)
-	c.requireStoredContent()
+	var restoredKeys []string
+	for object, err := range c.client.ListObjects(client.AllowIncompleteListings(t.Context()), client.Name{Bucket: *s3Bucket}) {
+		c.require(err)
+		restoredKeys = append(restoredKeys, object.Key)
+	}
+	c.requireStoredContent(restoredKeys)
 	c.requireRecovery(cliutil.ExitSuccess, 1, 0)
+	c.requireStoredContent(c.listStoredKeys())
 	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile, c.upload(makeContent(100)))
 }
@@ -178,16 +185,30 @@ func requireStoredHistory(t *testing.T, path string) {
 	}
 }
 
-func (c *testCluster) requireStoredContent() {
+// listStoredKeys waits until the witnesses have confirmed the catalog.
+func (c *testCluster) listStoredKeys() (keys []string) {
+	c.t.Helper()
+	var page *s3.ListObjectsV2Output
+	c.waitUntil(func() (err error) {
+		page, err = newS3Client(c.Manifest().S3, 0).ListObjectsV2(c.t.Context(), &s3.ListObjectsV2Input{Bucket: s3Bucket})
+		return err
+	})
+	for _, entry := range page.Contents {
+		keys = append(keys, *entry.Key)
+	}
+	return keys
+}
+
+func (c *testCluster) requireStoredContent(keys []string) {
 	c.t.Helper()
 	c.waitUntilReadable(storedFiles...)
 	c.waitUntilReadable(storedPhoto, storedMultipart)
 	endpoint, ctx := newS3Client(c.Manifest().S3, 0), c.t.Context()
 	var listing []string
-	for _, entry := range mustSucceed(endpoint.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: s3Bucket}))(c.t).Contents {
-		object := mustSucceed(endpoint.GetObject(ctx, &s3.GetObjectInput{Bucket: s3Bucket, Key: entry.Key}))(c.t)
+	for _, key := range keys {
+		object := mustSucceed(endpoint.GetObject(ctx, &s3.GetObjectInput{Bucket: s3Bucket, Key: &key}))(c.t)
 		digest := sha256.Sum256(mustSucceed(io.ReadAll(object.Body))(c.t))
-		listing = append(listing, fmt.Sprintf("%s %x multipart=%t %s", *entry.Key, digest, strings.HasSuffix(*object.ETag, `-1"`),
+		listing = append(listing, fmt.Sprintf("%s %x multipart=%t %s", key, digest, strings.HasSuffix(*object.ETag, `-1"`),
 			cmp.Or(object.Metadata["donor"], *object.ContentType)))
 	}
 	expected := []string{
