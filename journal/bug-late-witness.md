@@ -17,7 +17,7 @@ A delete by hash does not wait, because the client names the bytes, and it remov
 
 **Tests.** `TestWitnessThatReturnsAfterTimeoutSavesFile` and `TestRetentionEnds` in `internal/shardleader`.
 
-**Cost.** After most coordinators restart while a gateway is down, deleted names' files stay readable by hash, and keep their space, for up to 24 hours, unless they are deleted by hash. An upload that the restart interrupted stays pending as long, which delays a leave from its volume. `gateways remove` ends all that.
+**Cost.** After most coordinators restart while a gateway is down, deleted names' files stay readable by hash, and keep their space, for up to 24 hours, unless they are deleted by hash. An upload that the restart interrupted stays pending as long, which can [delay a leave](bug-retention-blocks-leave.md). `gateways remove` ends all that.
 Another such restart begins the retention again.
 
 **What remains.** Lost names answer 404 until the witness returns. A witness that stays away for over 24 hours saves nothing (`TestWitnessThatReturnsAfterRetentionSavesFile`). To

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,6 +28,9 @@ func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *
 			return err
 		}
 	}
+	if _, err := l.guardRetainedUploads(ctx, key); err != nil {
+		return err
+	}
 	verdict, err := l.guardRemoval(ctx, key, volume.Live)
 	current := l.getVolume(volume.ID)
 	switch {
@@ -45,7 +49,8 @@ func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *
 
 // hasOnlyDeletes reports whether current has no new file, and the same holders and copies of its files as previous.
 func hasOnlyDeletes(previous, current *catalog.Volume) bool {
-	return current.ListFiles().Subtract(previous.Live).IsEmpty() && slices.EqualFunc(previous.Holders, current.Holders, func(before, after catalog.Holder) bool {
+	newFiles := current.Live.Subtract(previous.Live).Union(current.Pending.Subtract(previous.Pending))
+	return newFiles.IsEmpty() && slices.EqualFunc(previous.Holders, current.Holders, func(before, after catalog.Holder) bool {
 		return before.Placement == after.Placement && before.State == after.State && before.Dropping == after.Dropping &&
 			before.Missing.Intersect(current.Live) == after.Missing && before.Corrupt.Intersect(current.Live) == after.Corrupt
 	})
@@ -59,6 +64,10 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	} else if isStale {
 		return l.revokeDrop(ctx, volume, holder)
 	}
+	absentUploads, err := l.guardRetainedUploads(ctx, key)
+	if err != nil {
+		return cmp.Or(l.revokeDrop(ctx, volume, holder), err)
+	}
 	verdict, err := l.guardRemoval(ctx, key, volume.Live)
 	if err != nil {
 		return err
@@ -68,7 +77,7 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	}
 	// The peer refuses the drop if it has bytes that the guard has not covered, or a copy from a late append.
 	unrecorded := verdict.listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
+	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded)).Union(absentUploads)
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}

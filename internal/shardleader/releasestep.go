@@ -93,10 +93,7 @@ func (m *maintenance) listRemainingHolders(volume *catalog.Volume, includesLeavi
 // planReleaseStep returns the next step, or an error that says why none is possible now.
 func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
 	volume := state.volume
-	if !volume.Pending.IsEmpty() && m.witnesses.getRetention() > 0 && m.mayHaveLostHistory(volume.ID) {
-		return releaseStep{}, fmt.Errorf("volume %016x has an interrupted upload, which is kept for up to a day while one of the archive's gateways is down", volume.ID)
-	}
-	if !volume.Pending.IsEmpty() {
+	if volume.Pending != m.listRetainedUploads(volume) || !m.listWrittenFiles(volume.ID, volume.Pending, uploadTimeout).IsEmpty() {
 		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
 	}
 	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {
