@@ -1,0 +1,56 @@
+# Where the manual promised less than the requirements
+
+A model listed the cases in which the manual of `ba8cc53` promised less than the project's requirements, or contradicted itself. Another model compared each with the manual and
+the code after the fixes. It read them, and ran no test. *Decided* means that two promises conflict, and one was chosen. *Open* means that the manual states the case, but it has no fix, decision or test.
+
+## Weaker promises
+
+| Case | Outcome |
+| --- | --- |
+| A peer's false confirmation counted as a copy. | [Fixed](bug-false-confirmation.md) |
+| Players' ranges were shortened. | [Fixed](bug-shortened-range-truncates.md): only for clients that ask for the rest |
+| After a rollback, newer files got 503 until `recover`. | [Fixed](bug-forgotten-copy-unreadable.md) |
+| A large response can be aborted. | [Fixed](bug-aborted-response.md) for a deleted cache; a known issue for a damaged one |
+| A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk. Open with an empty one, which has no credential to check. |
+| Churn groups rest on declarations. | [Fixed](bug-one-computer-three-groups.md) for one computer and invitation, and a known issue for several invitations. Open for false declarations of separate computers, until an outage corrects them. |
+| An acknowledged file answers 404 after a rollback. | [Fixed](bug-absent-after-recover.md), apart from two known issues. Open if its only remaining copies are on one or two expired peers. |
+| `recover` deletes on two peers' tombstones. | [Fixed](bug-recover-deletes-acknowledged-file.md) for honest peers. Open for two that lie, because a tombstone has no MAC. |
+| Reads by name need a majority of the coordinators. | Decided: without one, reads by hash continue. A planned restart with one down is [fixed](bug-restart-with-one-coordinator-down.md), and a crash is a known issue. |
+| Readable files are refused in an overload. | Decided: a 503 is the explicit error, but only while the resource that it names is saturated. |
+| A file that lost a churn group is not repaired at `floor`. | Decided: the rule against needless copies applies. |
+| A return at the copy limit evicts a copy, even below `floor`. | Decided: the limit comes first, and another copy is [verified](bug-last-bytes-removed.md). |
+| A returning copy keeps a file over the limit. | Decided: readability comes first. The eviction also needs a leader and a gateway. |
+| An upload can end with more than `target` copies. | Decided: they are within the limit, and each write began below `floor`. |
+| Earlier releases keep their faults during an upgrade. | Decided: the changelog gives the order, and what holds meanwhile. |
+| A rollback reverts names, or loses them. So does `--trust-disk` on an old disk. A lost cluster key loses everything. | Open, and [no fix exists](bug-rollback-limits.md). The README lists these as limits. |
+| Forgotten copies are outside the limit until `recover`, and can be repaired needlessly. | Open, and [no fix exists](bug-rollback-limits.md) for offline peers. |
+| An upload can be saved without its acknowledgement. | Open, and no fix exists: any answer can be lost after the commit. |
+| A copy or rename checks no churn groups. | Open. It stores no content, so the manual does not count it as an upload. |
+| A range is verified by its chunks' tags, and the Go client checks no hash of it. | Open. The tags' key derives from the content's hash. |
+| Parts of a multipart upload are deleted after seven idle days. | Open. No client asked for that, but they are no object yet. |
+| `revoke peer --confirm` makes files unreadable, and `settings raise` changes the spare margin. | Open. Both take an operator's explicit command. |
+| Copies are made at `floor` for a repeated upload, a leaving holder, an owed initial copy or a distrusted peer. | Open. All stay within the limit, and keep three usable copies in three groups. |
+| Without uptime history, placement is nearly random. | Open. There is nothing to forecast from. |
+
+## Contradictions
+
+| The pages disagreed on | They now say |
+| --- | --- |
+| Whether an overload excuses a failed read | It does while a resource is saturated. The checker's load must saturate none. |
+| Whether reads need the coordinators | Only those by name do. |
+| 404 after a rollback | It is wrong. The checker's faults leave a witness, and the case without one is a known issue. |
+| Truncated bodies | They are violations. One cause is a known issue. |
+| When a file is over the copy limit | Until a returning holder is reconciled, while its copy is the only reachable one, and from a rollback until `recover` |
+| When a copy is evicted | When the slots exceed the limit, or at the limit to replace a useless copy or to give an upload three groups |
+| Copies of a file at `floor` | After the initial ones, only for a repeated upload or a release |
+| Whether a delete is final | A rollback undoes it until `recover` finds two tombstones. |
+| Whether a file ends with its last name | Unless it was uploaded by hash or precedes a rollback. A retention postpones it. |
+| What a peer learns | The file ID and the exact size |
+| Whether reads use the root group | They use a cached directory, which is confirmed once after each start. |
+| Unknown parameters | They are errors, except `v` and tracking parameters in reads. |
+| Which ranges are shortened | Open ones of known players, and Chromium's closed ones |
+| Whether `get` needs `--overwrite` | Only into a directory |
+| What the control channel changes | Six settings, and leaving |
+| The peer's files | The three lists agree. |
+| The stable peers' share of bytes | 15% is the target, 14.6% steers placement, 16% bounds one test, and first uploads reach 17%. |
+| Slow downloads | They continue down to 70 kbit/s. |
