@@ -11,6 +11,7 @@ import (
 
 // addOrigin sets the fields of spec that the gateway derives from a peer's credentials and connection.
 func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn) error {
+	spec.InvitationTag = uint32(p.principal.InvitationID)
 	// Host names and machine IDs of cloned systems repeat, so they identify a computer only within one invitation and network.
 	if hello.ComputerDigest != 0 {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", hello.ComputerDigest, p.principal.InvitationID, formatPrefix(conn.RemoteAddr())))
@@ -24,7 +25,7 @@ func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, c
 		return link.Errorf(link.CodeInvalid, "former_certificate is refused: %v", err)
 	}
 	if former.PeerID != p.principal.PeerID {
-		spec.FormerPeerId = former.PeerID
+		spec.FormerPeerId, spec.FormerInvitationTag = former.PeerID, uint32(former.InvitationID)
 	}
 	return nil
 }

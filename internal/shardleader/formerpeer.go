@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // forgetFormerHolder removes from a volume the ID under which a peer received it. It precedes the recording of that
@@ -11,14 +12,15 @@ import (
 //
 // No bytes are removed. If the former ID is in use on another disk, its next inventory adds it again.
 func (l *Leader) forgetFormerHolder(ctx context.Context, volumeID, peerID uint64) error {
-	formerID := l.Roster.GetPeer(peerID).Spec.GetFormerPeerId()
+	spec := l.Roster.GetPeer(peerID).Spec
+	formerID := spec.GetFormerPeerId()
 	volume := l.getVolume(volumeID)
 	holder := volume.FindPeer(formerID)
 	if holder == nil {
 		return nil
 	}
 	former := l.Roster.GetPeer(formerID)
-	if former.IsOnline() {
+	if former.IsOnline() || hasEnrolledAgain(former.Spec, spec.GetFormerInvitationTag()) {
 		return nil
 	}
 	l.absentPeers.Store(formerID, former) // Maintenance must not rejoin the holder between the two commands.
@@ -26,4 +28,10 @@ func (l *Leader) forgetFormerHolder(ctx context.Context, volumeID, peerID uint64
 		return err
 	}
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
+}
+
+// hasEnrolledAgain reports whether a former ID last connected with another invitation than invitationTag, that of the
+// certificate which its successor presents. The successor's directory is then a copy, and the former ID has its own disk.
+func hasEnrolledAgain(former *wire.PeerSpec, invitationTag uint32) bool {
+	return former.GetInvitationTag() != 0 && invitationTag != 0 && former.GetInvitationTag() != invitationTag
 }

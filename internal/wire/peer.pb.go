@@ -75,9 +75,12 @@ type PeerSpec struct {
 	// Set by the gateway, from HelloRequest.former_certificate: the ID under which the peer's directory got its first copies.
 	FormerPeerId uint64 `protobuf:"fixed64,7,opt,name=former_peer_id,json=formerPeerId,proto3" json:"former_peer_id,omitempty"`
 	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest, invitation and address prefix; 0 if unknown.
-	ComputerId    uint64 `protobuf:"fixed64,8,opt,name=computer_id,json=computerId,proto3" json:"computer_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ComputerId uint64 `protobuf:"fixed64,8,opt,name=computer_id,json=computerId,proto3" json:"computer_id,omitempty"`
+	// Set by the gateway: the low 32 bits of the invitation IDs of the peer's certificate, and of its former one. 0 if unknown.
+	InvitationTag       uint32 `protobuf:"fixed32,9,opt,name=invitation_tag,json=invitationTag,proto3" json:"invitation_tag,omitempty"`
+	FormerInvitationTag uint32 `protobuf:"fixed32,10,opt,name=former_invitation_tag,json=formerInvitationTag,proto3" json:"former_invitation_tag,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -162,6 +165,20 @@ func (x *PeerSpec) GetFormerPeerId() uint64 {
 func (x *PeerSpec) GetComputerId() uint64 {
 	if x != nil {
 		return x.ComputerId
+	}
+	return 0
+}
+
+func (x *PeerSpec) GetInvitationTag() uint32 {
+	if x != nil {
+		return x.InvitationTag
+	}
+	return 0
+}
+
+func (x *PeerSpec) GetFormerInvitationTag() uint32 {
+	if x != nil {
+		return x.FormerInvitationTag
 	}
 	return 0
 }
@@ -1665,7 +1682,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\xe6\x02\n" +
+	"\x05Empty\"\xc1\x03\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1676,7 +1693,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	" measured_uplink_bytes_per_second\x18\x06 \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\x12$\n" +
 	"\x0eformer_peer_id\x18\a \x01(\x06R\fformerPeerId\x12\x1f\n" +
 	"\vcomputer_id\x18\b \x01(\x06R\n" +
-	"computerIdB\x14\n" +
+	"computerId\x12%\n" +
+	"\x0einvitation_tag\x18\t \x01(\aR\rinvitationTag\x122\n" +
+	"\x15former_invitation_tag\x18\n" +
+	" \x01(\aR\x13formerInvitationTagB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +

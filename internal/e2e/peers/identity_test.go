@@ -29,6 +29,15 @@ func startPeer(c *clustertest.Cluster, directory string, flags ...string) (kill 
 	return kill
 }
 
+// expelPeer revokes the invitation of a peer of the launcher.
+func expelPeer(c *clustertest.Cluster, name string) {
+	command := c.GetNode(name).Command
+	index := slices.IndexFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--invitation-file=") })
+	invitation, err := os.ReadFile(filepath.Clean(strings.TrimPrefix(command[index], "--invitation-file=")))
+	c.Require(err)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &struct{}{}, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
+}
+
 func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers = localcluster.GeneratePeers(3)
@@ -38,11 +47,7 @@ func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	name := c.WaitForHolders(file, "online", 3)[0]
 	c.ApplyToNodes(c.KillNode, name)
 	c.WaitForHolders(file, "departed", 1)
-	command := c.GetNode(name).Command
-	index := slices.IndexFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--invitation-file=") })
-	invitation, err := os.ReadFile(filepath.Clean(strings.TrimPrefix(command[index], "--invitation-file=")))
-	c.Require(err)
-	c.RequireOperatorCommand(cliutil.ExitSuccess, &struct{}{}, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
+	expelPeer(c, name)
 
 	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", createInvitation(c))
 	c.WaitUntil(func() error {
@@ -53,4 +58,28 @@ func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	})
 	c.WaitForHolders(file, "online", 3)
 	c.WaitForDiskCopies(file, 3)
+}
+
+func TestCopiedDirectoryWithNewIDKeepsRecordOfOriginal(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.Peers = localcluster.GeneratePeers(3)
+		options.Settings.Target, options.Settings.Spare = 3, 1
+	})
+	file := c.Upload(clustertest.MakeContent(100))
+	name := c.WaitForHolders(file, "online", 3)[0]
+	c.ApplyToNodes(c.KillNode, name)
+	c.WaitForHolders(file, "departed", 1)
+	original, copied := c.GetNode(name).DataDirectory, t.TempDir()
+	c.Require(os.CopyFS(filepath.Join(copied, "packs"), os.DirFS(filepath.Join(original, "packs"))))
+	expelPeer(c, name)
+	killOriginal := startPeer(c, original, "--invitation", createInvitation(c, "--name", name))
+	c.WaitForHolders(file, "online", 3)
+	killOriginal()
+	c.WaitForHolders(file, "departed", 1)
+
+	startPeer(c, copied, "--invitation", createInvitation(c))
+	c.WaitForHolders(file, "online", 3)
+	if departed, err := c.ListHolders(file, "departed"); err != nil || !slices.Equal(departed, []string{name}) {
+		t.Fatalf("departed holders are %v with the error %v; expected %s", departed, err, name)
+	}
 }
