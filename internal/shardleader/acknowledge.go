@@ -74,11 +74,19 @@ func (g markingGroup) checkMarks(marks []catalog.PendingMark, marked markedPeers
 				count++
 			}
 		}
-		if count < mark.RequiredCount && volume.Live.Contains(mark.Generation) {
+		if count < mark.RequiredCount && volume.Live.Contains(mark.Generation) && !g.leader.isMarkOptional(volume, mark) {
 			return link.Errorf(link.CodeUnavailable, "%w: %d stored its acknowledgement; expected %d", errTooFewMarks, count, mark.RequiredCount)
 		}
 	}
 	return nil
+}
+
+// isMarkOptional reports whether the mark of a copy or move may follow the answer. It protects against the tombstones of
+// an undone delete, and there are none if every witness confirms a history without a rollback.
+func (l *Leader) isMarkOptional(volume *catalog.Volume, mark catalog.PendingMark) bool {
+	// The retention is read first, because a rollback is on record before it ends.
+	return mark.RequiredCount < wire.AcknowledgementGroups && l.witnesses.getRetention() == 0 &&
+		l.Shard.GetMeta().History.GetRollbackTimeMs() == 0 && volume.Inherited.IsEmpty()
 }
 
 // storeMarks sends marks to the peers, and commits which holders must still get them.

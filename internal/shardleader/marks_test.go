@@ -97,20 +97,45 @@ func TestCopiesMovedBeforeRecoveryGetMarkOfLostHistory(t *testing.T) {
 	})
 }
 
+func TestNewNameNeedsNoHolderWithoutRollback(t *testing.T) {
+	runMarkSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation, file *simulatedFile) {
+		holders := s.listDiskCopies(file)
+		s.setOnline(false, holders...)
+		s.require(s.addName(file, false))
+		s.setOnline(true, holders...)
+		time.Sleep(time.Minute)
+		s.requireMarkedCopies(file, s.makeCurrentMark(file))
+	})
+}
+
 func TestAcknowledgementFailsUntilHoldersStoreMark(t *testing.T) {
+	addName := func(s *simulation, file *simulatedFile) error { return s.addName(file, false) }
 	for name, test := range map[string]struct {
 		blockedCount int
+		prepare      func(*simulation)
 		acknowledge  func(*simulation, *simulatedFile) error
 	}{
-		"upload":   {1, (*simulation).commitFile},
-		"new name": {3, func(s *simulation, file *simulatedFile) error { return s.addName(file, false) }},
-		"confirmation": {1, func(s *simulation, file *simulatedFile) error {
+		"upload": {1, nil, (*simulation).commitFile},
+		"new name after a rollback": {3, func(s *simulation) {
+			position := s.restartUnconfirmed("gateway")
+			position.ChangeCount++
+			s.reportPosition("gateway", position)
+		}, addName},
+		"new name before the confirmation": {3, func(s *simulation) { s.restartUnconfirmed("gateway") }, addName},
+		"new name during a retention": {3, func(s *simulation) {
+			s.restartUnconfirmed("gateway")
+			s.leader.Load().ConfirmHistory(absentWitnessRetention)
+		}, addName},
+		"confirmation": {1, nil, func(s *simulation, file *simulatedFile) error {
 			_, err := s.leader.Load().AcknowledgeFile(s.t.Context(), &wire.GenerationRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation})
 			return err
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMarkSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation, file *simulatedFile) {
+				if test.prepare != nil {
+					test.prepare(s)
+				}
 				blockedPeerIDs := s.listDiskCopies(file)[:test.blockedCount]
 				for _, peerID := range blockedPeerIDs {
 					s.setBlockedMethods(peerID, wire.Remove.ID)
