@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/operator"
 )
+
+// recoveredLinePattern matches a line of formatRecoveredFile, and every prefix of one.
+var recoveredLinePattern = regexp.MustCompile(`^(-|[0-9a-f]{0,64}|(-|[0-9a-f]{64}) (\d*|\d+ [0-9a-f]*))\r?\n?$`)
 
 // recoveredFileList is the file of --file-list. It gets each line once, however many runs report it.
 type recoveredFileList struct {
@@ -29,7 +33,8 @@ func openRecoveredFileList(path string) (*recoveredFileList, error) {
 	return list, nil
 }
 
-// readLines also ends a last line that a full disk has truncated. A pipe or a terminal has no earlier lines.
+// readLines refuses a file with other content, and ends a last line that a full disk has truncated.
+// A pipe or a terminal has no earlier lines.
 func (l *recoveredFileList) readLines(path string) error {
 	if info, err := l.file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return err
@@ -40,8 +45,11 @@ func (l *recoveredFileList) readLines(path string) error {
 	}
 	defer input.Close()
 	for reader := bufio.NewReader(input); ; {
-		line, err := reader.ReadString('\n')
+		data, err := reader.ReadSlice('\n')
+		line := string(data)
 		switch {
+		case !recoveredLinePattern.MatchString(line), errors.Is(err, bufio.ErrBufferFull):
+			return fmt.Errorf("%s is not a list of recovered files; expected a new file, or the list of an earlier run", path)
 		case err == nil:
 			l.lines[strings.TrimSpace(line)] = true
 		case !errors.Is(err, io.EOF):

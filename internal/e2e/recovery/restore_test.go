@@ -31,10 +31,10 @@ func TestFileListHasFilesOfEarlierRuns(t *testing.T) {
 	}
 	c.deleteByHash(deleted)
 	listPath := filepath.Join(t.TempDir(), "recovered.txt")
-	c.Require(os.WriteFile(listPath, []byte("truncated"), 0o600))
+	c.Require(os.WriteFile(listPath, []byte(deleted.Hash[:20]), 0o600))
 	for range 2 {
 		c.runRecover(cliutil.ExitSuccess, "--file-list", listPath)
-		if list, err := os.ReadFile(listPath); err != nil || string(list) != "truncated\n"+fmt.Sprintln(file.Hash, len(file.Content), file.FileID) {
+		if list, err := os.ReadFile(listPath); err != nil || string(list) != deleted.Hash[:20]+"\n"+fmt.Sprintln(file.Hash, len(file.Content), file.FileID) {
 			t.Fatalf("the file list is %q, with error %v; expected one line for %s", list, err, file.Hash)
 		}
 	}
