@@ -63,8 +63,14 @@ func TestReturningExpiredHolderIsDroppedOnlyOverLimit(t *testing.T) {
 
 	cluster.forNodes(cluster.StartNode, original[0])
 	cluster.waitForDiskCopies(file, 4)
-	if slices.Contains(cluster.listDiskCopies(file), original[0]) {
-		t.Fatalf("a copy other than that of %s was dropped", original[0])
+	// The policy keeps the best three of the four reachable copies, which depends on their labels and the time of day.
+	reachable := append(slices.Clone(current), original[0])
+	current = cluster.waitForHolders(file, "online", 3)
+	onDisk, expected := cluster.listDiskCopies(file), append(slices.Clone(current), original[1])
+	slices.Sort(onDisk)
+	slices.Sort(expected)
+	if !slices.Equal(onDisk, expected) || slices.ContainsFunc(current, func(name string) bool { return !slices.Contains(reachable, name) }) {
+		t.Fatalf("the disks with a copy are %v, and the online holders %v; expected three of %v, and the disk of %s", onDisk, current, reachable, original[1])
 	}
 
 	// With every other holder expired, the returning copy is the only reachable one, and repair starts from it.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -44,17 +43,17 @@ func TestRecoveryAwaitsHoldersThatLeaveDuringVerification(t *testing.T) {
 	if response, err := c.SendRequest(0, http.MethodGet, getFilePath(file), nil); err != nil || response.StatusCode == http.StatusNotFound {
 		t.Fatalf("the read of the acknowledged file returned status %d and %v; expected 503", response.StatusCode, err)
 	}
-	c.ApplyToNodes(c.StartNode, holders...)
+	// If the first run recorded the file, it is below floor until its last holder is back. No destination is online until then.
+	others := c.listOtherPeers(holders)
+	c.ApplyToNodes(c.KillNode, others...)
+	for _, returning := range [][]string{holders, others} {
+		c.waitForRunningPeers()
+		c.ApplyToNodes(c.StartNode, returning...)
+	}
 	c.waitForRunningPeers()
 	c.runRecover(cliutil.ExitSuccess)
-	// If the first run recorded the file, the staggered return of its holders can start a repair.
-	c.WaitUntil(func() error {
-		online, err := c.ListHolders(file, "online")
-		if err == nil && slices.ContainsFunc(holders, func(name string) bool { return !slices.Contains(online, name) }) {
-			err = fmt.Errorf("the online holders are %v; expected all of %v", online, holders)
-		}
-		return err
-	})
+	c.WaitForHolders(file, "online", len(holders))
+	c.WaitForDiskCopies(file, len(holders))
 }
 
 func TestRecoveryAwaitsHoldersThatOnlyGatewaysKnow(t *testing.T) {
