@@ -24,7 +24,7 @@ const (
 // NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,
 // and packs have no names, so a restore can leave both.
 type NameReport struct {
-	// DanglingNames have no file.
+	// DanglingNames are the objects that have no file.
 	DanglingNames int64 `json:"dangling_names"`
 	// UnreferencedNames have a file that does not record them, and could be deleted. Recover adds their references.
 	UnreferencedNames  int64    `json:"unreferenced_names"`
@@ -120,6 +120,9 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 			hasChanged, err := c.hasNameChanged(ctx, nameShard, page.Keys[index], page.Values[index])
 			switch {
 			case err != nil || hasChanged:
+			case !missing.HasFile && page.Keys[index][0] == byte(wire.NameTable_NAME_TABLE_PARTS):
+				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
+				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(page.Keys[index]))
 			case !missing.HasFile:
 				c.report.addDanglingName(page.Keys[index])
 			default:
