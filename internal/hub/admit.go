@@ -121,7 +121,7 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 		}
 	}
 	return &wire.HelloResponse{
-		GatewayAddresses:    settings.gatewayAddresses,
+		GatewayAddresses:    h.listPeerGateways(settings),
 		HeartbeatIntervalMs: settings.heartbeatInterval.Milliseconds(),
 		RenewCertificate:    p.principal.NeedsRenewal,
 	}, nil

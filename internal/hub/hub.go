@@ -92,6 +92,15 @@ type settings struct {
 	closedInvitationIDs  map[uint64]bool
 }
 
+// listPeerGateways returns the gateways that a peer stores. A restored directory may list only gateways that no longer
+// exist, so this one is included before it has registered.
+func (h *Hub) listPeerGateways(current *settings) []string {
+	if slices.Contains(current.gatewayAddresses, h.config.AdvertiseAddress) {
+		return current.gatewayAddresses
+	}
+	return append(slices.Clone(current.gatewayAddresses), h.config.AdvertiseAddress)
+}
+
 // New returns a hub. It accepts peers once both Serve and SetDirectory have been called.
 func New(config Config) *Hub {
 	if config.Logger == nil {

@@ -131,7 +131,7 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 		timer.Reset(s.limitPingDelay(current.heartbeatInterval))
 		request := &wire.PingRequest{HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds()}
 		if current != sent && !slices.Equal(current.gatewayAddresses, sent.gatewayAddresses) {
-			request.GatewayAddresses = current.gatewayAddresses
+			request.GatewayAddresses = h.listPeerGateways(current)
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))
 		s.pingTickCount.Store(1)

@@ -13,9 +13,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// mergeGatewayDirectories returns a restore's directory with the revocations and numbers of copies of the gateways that
-// answer, and with an epoch time above theirs and the backup's. The other gateways send their revocations when they
-// reach the new cluster.
+// mergeGatewayDirectories returns a restore's directory with the revocations, numbers of copies and later
+// registrations of the gateways that answer, and with an epoch time above theirs and the backup's. The other gateways
+// send their revocations when they reach the new cluster.
 func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, backup *Backup, now time.Time) *wire.Directory {
 	answers, failures := s.listGatewayDirectories(ctx, directory.GatewayAddresses, statusTimeout)
 	for address, err := range failures {
@@ -28,10 +28,30 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 			answer = inferRevocations(backup.Directory, answer)
 		}
 		merged = merged.MergeRevocations(answer)
+		if backup == nil || isLaterDirectory(answer, backup.Directory) {
+			addGateways(merged, answer.GetGatewayAddresses())
+		}
 		raiseCopyCounts(merged.Settings, answer.GetSettings())
 		merged.EpochTimeMs = advanceEpochTime(merged.EpochTimeMs, answer.GetEpochTimeMs())
 	}
 	return merged
+}
+
+// isLaterDirectory reports whether answer may have changes that saved lacks. Only versions of one epoch are comparable.
+func isLaterDirectory(answer, saved *wire.Directory) bool {
+	if answer.GetEpoch() == saved.Epoch {
+		return answer.GetVersion() > saved.Version
+	}
+	return answer.GetEpochTimeMs() >= saved.EpochTimeMs
+}
+
+// addGateways registers addresses, because deletes and revocations await only the registered gateways.
+func addGateways(directory *wire.Directory, addresses []string) {
+	for _, address := range addresses {
+		if !slices.Contains(directory.GatewayAddresses, address) {
+			directory.GatewayAddresses = append(directory.GatewayAddresses, address)
+		}
+	}
 }
 
 // advanceEpochTime returns timeMs, unless the clock went back since an earlier epoch began. The time is the restored
