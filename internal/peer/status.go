@@ -127,7 +127,7 @@ func Control(ctx context.Context, directory string, change Change) (Status, erro
 }
 
 func controlStoppedPeer(directory string, change Change) (Status, error) {
-	stored, err := readEnrollment(directory)
+	stored, err := readPackOwner(directory)
 	if err != nil {
 		return Status{}, err
 	}
@@ -136,7 +136,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		return Status{}, err
 	}
 	defer func() { _ = unlock() }()
-	if !hasFile(directory, IdentityFileName) { // The peer left between the read and the lock.
+	if !hasFile(directory, IdentityFileName) && readIdentityCopy(directory) == nil { // The peer left between the read and the lock.
 		removeLockFile(directory, unlock)
 		return Status{}, newNotEnrolledError(directory)
 	}
