@@ -50,6 +50,10 @@ func (s *Store) checkCopy(volumeID uint64, file *wire.FileEntry) (err error) {
 // reloadIfReplaced makes the index describe the file at the pack's path. An open handle would keep a deleted file
 // readable until the next restart.
 func (p *pack) reloadIfReplaced() error {
+	// Without activateMu, concurrent proofs wait for the same commit, not each for the next one.
+	if p.checkFileUnchanged() == nil {
+		return nil
+	}
 	// Only one of concurrent callers reloads, because a reload discards the writes in progress.
 	p.activateMu.Lock()
 	defer p.activateMu.Unlock()

@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -46,4 +47,20 @@ func TestProofDetectsDeletedPack(t *testing.T) {
 	f.storeFiles(file)
 	f.restart()
 	f.expectProof(file, 0, 100, link.CodeOK)
+}
+
+// A proof that holds activateMu while it waits for a commit makes each further proof wait for a later commit.
+func TestProofOfUnchangedPackTakesNoExclusiveLock(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 100)
+	f.storeFiles(file)
+	p, finished := f.getPack(f.volumeID), make(chan error, 1)
+	p.activateMu.Lock()
+	defer p.activateMu.Unlock()
+	go func() { finished <- f.checkCopy(f.volumeID, file.getEntry()) }()
+	select {
+	case err := <-finished:
+		f.expectCode(err, link.CodeOK)
+	case <-time.After(30 * time.Second):
+		t.Error("the proof waits for activateMu")
+	}
 }
