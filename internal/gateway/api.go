@@ -75,6 +75,8 @@ type Config struct {
 	GetGateway func(address string) link.Caller
 	// TombstonePath is the file that keeps the confirmed deletes across restarts.
 	TombstonePath string
+	// GetWitnessedTombstone, if not nil, returns the latest result of GetLastTombstone that the peers have on record, or nil.
+	GetWitnessedTombstone func() *wire.Tombstone
 	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.
 	SpoolDirectory string
 	// CacheDirectory holds the disk cache and large responses. It is on the same disk as SpoolDirectory.

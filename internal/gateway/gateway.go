@@ -57,6 +57,7 @@ type Gateway struct {
 	tombstoneSources  *tombstoneSources
 	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
 	hasAskedForTombstones chan struct{}
+	getWitnessedTombstone func() *wire.Tombstone
 
 	cache     *locationCache
 	reader    *read.Reader
@@ -98,6 +99,7 @@ func New(config Config) (*Gateway, error) {
 		cluster:                config.Cluster,
 		address:                config.Address,
 		getGateway:             config.GetGateway,
+		getWitnessedTombstone:  config.GetWitnessedTombstone,
 		logger:                 cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
 		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},

@@ -29,3 +29,16 @@ func (g *Gateway) HasTombstone(tombstone *wire.Tombstone) bool {
 	id, err := crypt.ParseFileID(tombstone.FileId)
 	return err == nil && g.tombstones.getEntry(tombstoneKey{tombstone.Epoch, id, tombstone.VolumeId}).Generation >= tombstone.Generation
 }
+
+// hasLostTombstones reports whether the peers show that the disk is old, and neither the shard's leader nor another gateway has made up for that.
+func (s *shard) hasLostTombstones() bool {
+	g := s.gateway
+	g.tombstones.mutex.RLock()
+	_, isLoaded := g.tombstones.loadReceipts[s.index]
+	g.tombstones.mutex.RUnlock()
+	if isLoaded || g.getWitnessedTombstone == nil {
+		return false
+	}
+	witnessed := g.getWitnessedTombstone()
+	return witnessed != nil && !g.HasTombstone(witnessed)
+}

@@ -219,6 +219,9 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	if !s.hasLease() {
 		g.tombstoneSources.copyMissedTombstones()
 	}
+	if s.hasLostTombstones() {
+		return resolution{}, fmt.Errorf("%w: the peers show that this gateway's disk lacks deletes", ErrUnavailable)
+	}
 	if file == nil || s.isDeleted(file) {
 		file = g.locator.locateFile(s, key)
 	}

@@ -28,6 +28,15 @@ func (d *daemon) awaitsPeers() bool {
 	return d.revocations.getEvidence().answerCount < sufficientPeerCount && time.Since(d.startTime) < maxReconnectDelay+reconnectMargin
 }
 
+// hasQuorum reports whether most of the recent peers have shown their records. The peers that connect first may be exactly
+// those that were offline during a delete or a revocation.
+func (e peerEvidence) hasQuorum() bool {
+	if e.recentCount == 0 {
+		return e.recordCount >= sufficientPeerCount
+	}
+	return 2*e.recentRecordCount > e.recentCount
+}
+
 // permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
 func (e peerEvidence) permitsReads(address string, directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
 	// Deletes do not wait for a gateway that was removed.
@@ -39,7 +48,7 @@ func (e peerEvidence) permitsReads(address string, directory *wire.Directory, ha
 		delay = min(directory.GetSettings().GetHeartbeatInterval(), maxReconnectDelay) + reconnectMargin
 	}
 	// Earlier catalog versions do not list the revoked credentials.
-	return e.recordCount > 0 && time.Since(e.firstRecordTime) >= delay && directory.HasCatalogVersion(wire.CatalogVersion3) &&
+	return e.hasQuorum() && time.Since(e.firstRecordTime) >= delay && directory.HasCatalogVersion(wire.CatalogVersion3) &&
 		e.latest.GetEpochTimeMs() <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
 }
 

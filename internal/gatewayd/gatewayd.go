@@ -158,6 +158,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		adoptRevocations: func(other *wire.Directory) { d.cluster.AdoptRevocations(other) },
 		flushes:          make(chan chan struct{}), offers: map[uint64]recordOffer{}, answered: map[uint64]bool{},
 	}
+	d.revocations.setRecentPeers(d.peers.ListStoredRecentPeers())
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
 		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger, AwaitsPeers: d.awaitsPeers,
@@ -203,6 +204,7 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, TombstonePath: filepath.Join(d.config.DataDirectory, "tombstones"),
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
 		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
+		GetWitnessedTombstone: func() *wire.Tombstone { return d.revocations.getEvidence().lastTombstone.GetTombstone() },
 	}
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway

@@ -54,6 +54,8 @@ type revocationExchange struct {
 	// getOwnRecord returns what this gateway contributes, or nil before its first directory.
 	getOwnRecord     func() *wire.RevocationRecord
 	adoptRevocations func(*wire.Directory)
+	// isRecent has the peers that were online when the gateway's disk was last known to be current.
+	isRecent map[uint64]bool
 	// flushes receives channels, which are closed after the next round.
 	flushes chan chan struct{}
 
@@ -76,6 +78,8 @@ type peerEvidence struct {
 	// answerCount peers have answered, of which recordCount are of a release that keeps a record.
 	answerCount, recordCount int
 	firstRecordTime          time.Time
+	// recentCount is the size of isRecent without the peers that keep no record, and recentRecordCount of those have answered.
+	recentCount, recentRecordCount int
 	// latest is the latest record's directory, or nil.
 	latest *wire.Directory
 	// lastTombstone is this gateway's latest, or nil.
@@ -135,6 +139,15 @@ func mergeRecords(stored, own *wire.RevocationRecord) *wire.RevocationRecord {
 	return merged
 }
 
+// setRecentPeers precedes run.
+func (e *revocationExchange) setRecentPeers(peerIDs []uint64) {
+	e.isRecent = map[uint64]bool{}
+	for _, peerID := range peerIDs {
+		e.isRecent[peerID] = true
+	}
+	e.evidence.recentCount = len(e.isRecent)
+}
+
 func (e *revocationExchange) getEvidence() peerEvidence {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -184,16 +197,17 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 	hasSameRevocations := map[*wire.RevocationRecord]bool{}
 	selectedCount := 0
 	for rank, peerID := range e.peers.ListOnlinePeers() {
+		e.mutex.Lock()
+		offer, hasOffer := e.offers[peerID]
+		isAwaited := e.isRecent[peerID] && !e.answered[peerID]
+		e.mutex.Unlock()
 		// A gateway may have no link of its own.
-		if rank >= sufficientPeerCount && !e.peers.IsLocal(peerID) {
+		if rank >= sufficientPeerCount && !e.peers.IsLocal(peerID) && !isAwaited {
 			continue
 		}
 		selectedCount++
 		isWitness := selectedCount <= tombstoneWitnessCount
 		_, report := e.peers.GetPeer(peerID)
-		e.mutex.Lock()
-		offer, hasOffer := e.offers[peerID]
-		e.mutex.Unlock()
 		if _, isKnown := hasSameRevocations[offer.record]; !isKnown {
 			hasSameRevocations[offer.record] = proto.Equal(offer.record.GetDirectory(), own.Directory)
 		}
@@ -254,6 +268,11 @@ func (e *revocationExchange) countAnswer(peerID uint64, stored *wire.RevocationR
 			if evidence.recordCount++; evidence.recordCount == 1 {
 				evidence.firstRecordTime = time.Now()
 			}
+		}
+		if e.isRecent[peerID] && stored == nil {
+			evidence.recentCount--
+		} else if e.isRecent[peerID] {
+			evidence.recentRecordCount++
 		}
 	}
 	if isLater(stored.GetDirectory(), evidence.latest) {

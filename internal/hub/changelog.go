@@ -27,6 +27,8 @@ type changeLog struct {
 	online      map[uint64]*wire.PeerPresence
 	// departures holds when peers were last online. When it is full, it replaces olderDepartures.
 	departures, olderDepartures map[uint64]time.Time
+	// storedRecentPeerIDs is constant once the hub exists.
+	storedRecentPeerIDs []uint64
 	// cursor counts the changes. Change i is entries[i%len(entries)]: a peer's presence, or nil for settling.
 	cursor  uint64
 	entries []*wire.PeerPresence

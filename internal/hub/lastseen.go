@@ -24,6 +24,8 @@ const (
 type lastSeenFile struct {
 	Version int              `json:"version"`
 	TimesMs map[uint64]int64 `json:"times_ms"`
+	// RecentPeerIDs changes only while the directory is confirmed, so that a start from an old disk keeps it.
+	RecentPeerIDs []uint64 `json:"recent_peer_ids,omitempty"`
 }
 
 // loadLastSeen reads the visits of earlier processes, which no coordinator may have seen. An unusable file counts as empty.
@@ -36,6 +38,7 @@ func (h *Hub) loadLastSeen() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.config.Logger.Warn("the peers' last-seen times are unusable", "path", h.config.LastSeenPath, "error", err)
 	}
+	h.log.storedRecentPeerIDs = file.RecentPeerIDs
 	for peerID, timeMs := range file.TimesMs {
 		// A time in the future would keep a peer from expiring.
 		h.log.departures[peerID] = time.Now().Add(-max(time.Since(time.UnixMilli(timeMs)), 0))
@@ -46,6 +49,7 @@ func (h *Hub) loadLastSeen() {
 func (h *Hub) saveLastSeen(ctx context.Context) {
 	var savedCursor uint64
 	var savedAt time.Time
+	recentPeerIDs := h.log.storedRecentPeerIDs
 	for interval, isRunning := minSaveInterval, true; isRunning; {
 		isRunning = syncutil.Sleep(ctx, interval)
 		l := h.log
@@ -65,6 +69,10 @@ func (h *Hub) saveLastSeen(ctx context.Context) {
 			file.TimesMs[peerID] = savedAt.UnixMilli()
 		}
 		l.mutex.RUnlock()
+		if current := selectRecentPeers(file.TimesMs, savedAt); len(current) > 0 && h.isDirectoryConfirmed() {
+			recentPeerIDs = current
+		}
+		file.RecentPeerIDs = recentPeerIDs
 		interval = minSaveInterval + time.Duration(len(file.TimesMs)/savedPeersPerSecond)*time.Second
 		if err := fsutil.WriteJSONAtomic(h.config.LastSeenPath, file); err != nil {
 			h.config.Logger.Warn("cannot save the peers' last-seen times", "error", err)

@@ -5,7 +5,6 @@ package revocations
 import (
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -30,6 +29,16 @@ func copyGatewayDisks(c *clustertest.Cluster, file clustertest.File) (restoreDis
 	return restoreDisks
 }
 
+func waitForTombstoneRecord(c *clustertest.Cluster, peer string, file clustertest.File) {
+	c.WaitUntil(func() error {
+		record, err := os.ReadFile(filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-revocations"))
+		if err == nil && !strings.Contains(hex.EncodeToString(record), file.FileID) {
+			return errors.New("the peer's record lacks the tombstone")
+		}
+		return err
+	})
+}
+
 // One holder is offline during the delete, so only the gateway's tombstone hides its copy.
 func TestOldDiskWithoutTombstoneServesNothing(t *testing.T) {
 	c := startCluster(t, 1)
@@ -37,21 +46,8 @@ func TestOldDiskWithoutTombstoneServesNothing(t *testing.T) {
 	gateways, holders := c.ListNodes(localcluster.RoleGateway), c.WaitForHolders(deleted, "online", 3)
 	restoreDisks := copyGatewayDisks(c, kept)
 	c.ApplyToNodes(c.KillNode, holders[0])
-	path := "/v1/files/" + deleted.Hash
-	c.WaitUntil(func() error {
-		response, err := c.SendRequest(0, http.MethodDelete, path, nil)
-		if err == nil && response.StatusCode != http.StatusNoContent {
-			return fmt.Errorf("the delete has status %d", response.StatusCode)
-		}
-		return err
-	})
-	c.WaitUntil(func() error {
-		record, err := os.ReadFile(filepath.Join(c.GetNode(holders[1]).DataDirectory, "holdfast-revocations"))
-		if err == nil && !strings.Contains(hex.EncodeToString(record), deleted.FileID) {
-			return errors.New("the peer's record lacks the tombstone")
-		}
-		return err
-	})
+	deleteFile(c, deleted)
+	waitForTombstoneRecord(c, holders[1], deleted)
 	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), gateways)...)
 	c.ApplyToNodes(c.StartNode, holders[0], gateways[0])
 	c.WaitUntil(func() error { return c.CheckRead(kept) })

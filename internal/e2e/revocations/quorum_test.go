@@ -1,0 +1,133 @@
+//go:build unix
+
+package revocations
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+)
+
+// confirmationPeriod outlasts the time in which three peers can confirm a gateway's disk.
+const confirmationPeriod = 5 * time.Second
+
+// startSevenPeers returns a file, one of its holders with two more peers, and the other peers. The gateway's disk lists all as recent.
+func startSevenPeers(t *testing.T) (c *clustertest.Cluster, file clustertest.File, minority, majority []string) {
+	c = clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.Peers = 1, localcluster.GeneratePeers(7)
+	})
+	file = c.Upload(clustertest.MakeContent(1000))
+	c.WaitUntil(func() error {
+		var lastSeen struct {
+			RecentPeerIDs []uint64 `json:"recent_peer_ids"`
+		}
+		data, err := os.ReadFile(filepath.Join(c.GetNode(c.ListNodes(localcluster.RoleGateway)[0]).DataDirectory, "last-seen.json"))
+		if err = errors.Join(err, json.Unmarshal(data, &lastSeen)); err == nil && len(lastSeen.RecentPeerIDs) != 7 {
+			err = fmt.Errorf("recent_peer_ids is %v; expected 7 peers", lastSeen.RecentPeerIDs)
+		}
+		return err
+	})
+	holder := c.ListDiskCopies(file)[0]
+	others := slices.DeleteFunc(c.ListNodes(localcluster.RolePeer), func(name string) bool { return name == holder })
+	return c, file, []string{holder, others[0], others[1]}, others[2:]
+}
+
+func deleteFile(c *clustertest.Cluster, file clustertest.File) {
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(0, http.MethodDelete, "/v1/files/"+file.Hash, nil)
+		if err == nil && response.StatusCode != http.StatusNoContent {
+			return fmt.Errorf("the delete has status %d", response.StatusCode)
+		}
+		return err
+	})
+}
+
+// deleteWithOfflinePeers deletes file while offlinePeers are down. Then only those run, and the gateway on a disk from before the delete.
+func deleteWithOfflinePeers(c *clustertest.Cluster, file clustertest.File, offlinePeers, onlinePeers []string) {
+	restoreDisks := copyGatewayDisks(c, file)
+	c.ApplyToNodes(c.KillNode, offlinePeers...)
+	deleteFile(c, file)
+	c.ApplyToNodes(c.KillNode, slices.Concat(onlinePeers, c.ListNodes(localcluster.RoleCoordinator))...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, slices.Concat(offlinePeers, c.ListNodes(localcluster.RoleGateway))...)
+}
+
+func TestPeersThatMissedDeleteDoNotConfirmOldDisk(t *testing.T) {
+	c, file, minority, majority := startSevenPeers(t)
+	gateways := c.ListNodes(localcluster.RoleGateway)
+	deleteWithOfflinePeers(c, file, minority, majority)
+	// At the second start, the disk's latest visits are those of the minority.
+	for start := 1; start <= 2; start++ {
+		if clustertest.Poll(confirmationPeriod, func() error { return c.CheckRead(file) }) == nil {
+			t.Fatalf("start %d: the gateway serves the deleted file from an old disk", start)
+		}
+		c.ApplyToNodes(c.KillNode, gateways...)
+		c.ApplyToNodes(c.StartNode, gateways...)
+	}
+}
+
+// Nothing that runs differs from a cluster in which the delete never happened.
+func TestDeleteThatEveryReachablePeerMissed(t *testing.T) {
+	c := startCluster(t, 1)
+	file := c.Upload(clustertest.MakeContent(1000))
+	deleteWithOfflinePeers(c, file, c.ListNodes(localcluster.RolePeer), nil)
+	var symptom error
+	if clustertest.Poll(time.Minute, func() error { return c.CheckRead(file) }) == nil {
+		symptom = errors.New("the deleted file is served")
+	}
+	testutil.ExpectFailure(t, "a delete that no running server and no reachable peer has", symptom)
+}
+
+// Nothing that runs differs from TestPeersThatMissedDeleteDoNotConfirmOldDisk.
+func TestRestartedGatewayServesFileWithMostPeersOffline(t *testing.T) {
+	c, file, _, majority := startSevenPeers(t)
+	gateways := c.ListNodes(localcluster.RoleGateway)
+	c.ApplyToNodes(c.KillNode, slices.Concat(gateways, c.ListNodes(localcluster.RoleCoordinator), majority)...)
+	c.ApplyToNodes(c.StartNode, gateways...)
+	symptom := clustertest.Poll(confirmationPeriod, func() error { return c.CheckRead(file) })
+	c.ApplyToNodes(c.StartNode, majority[0])
+	c.WaitUntil(func() error { return c.CheckRead(file) })
+	testutil.ExpectFailure(t, "a gateway that restarts alone while most of its peers are offline", symptom)
+}
+
+func TestOldDiskWithoutTombstoneEndsPublicReads(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.PublicRead, options.Peers = 1, true, localcluster.GeneratePeers(3)
+	})
+	kept, deleted := c.Upload(clustertest.MakeContent(1000)), c.Upload(clustertest.MakeContent(1001))
+	gateways, holders := c.ListNodes(localcluster.RoleGateway), c.WaitForHolders(deleted, "online", 3)
+	restoreDisks := copyGatewayDisks(c, kept)
+	c.ApplyToNodes(c.KillNode, holders[0])
+	deleteFile(c, deleted)
+	waitForTombstoneRecord(c, holders[1], deleted)
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, gateways...)
+	checkStatus := func(path string, expected int) func() error {
+		return func() error {
+			response, err := c.SendRequest(0, http.MethodGet, path, nil, "Authorization", "")
+			if err == nil && response.StatusCode != expected {
+				err = fmt.Errorf("%s has status %d; expected %d", path, response.StatusCode, expected)
+			}
+			return err
+		}
+	}
+	c.WaitUntil(checkStatus("/healthz", http.StatusOK))
+	c.WaitUntil(checkStatus("/v1/files/"+kept.Hash, http.StatusServiceUnavailable))
+	c.ApplyToNodes(c.StartNode, holders[0])
+	if clustertest.Poll(confirmationPeriod, checkStatus("/v1/files/"+deleted.Hash, http.StatusOK)) == nil {
+		t.Error("the gateway serves the deleted file from an old disk")
+	}
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleCoordinator)...)
+	c.WaitUntil(checkStatus("/v1/files/"+kept.Hash, http.StatusOK))
+}
