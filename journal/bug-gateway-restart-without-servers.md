@@ -16,4 +16,4 @@ back what it lacks, if no other gateway has changed it since. Once enough peers 
 **Cost.** One call for each connection of a peer, and one synced write on every online peer for each revocation. In each second with a delete, 16 peers of each gateway get such a write. Peers of earlier releases keep no record, and confirm nothing.
 
 **What remains.** If a gateway's disk is old, no other server runs, and every peer that connects has been offline since before a revocation, the revoked credential can read where it used to get 503
-(`TestRevocationThatEveryReachablePeerMissed`). The same goes for a deleted file that an offline holder still has, also if the delete was in the gateway's last second. Nothing that runs differs from the case of a current disk, in which the read is promised.
+(`TestRevocationThatEveryReachablePeerMissed`). The same goes for [a deleted file](bug-old-disk-serves-deleted-file.md) that an offline holder still has, also if the delete was in the gateway's last second. Nothing that runs differs from the case of a current disk, in which the read is promised.

@@ -36,7 +36,7 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 		return nil, link.Errorf(link.CodeDenied, "public_key %x differs from that of the certificate to renew", request.PublicKey)
 	}
 	// The confirmation is read first, so that it applies to the settings. An old directory may lack revocations.
-	isConfirmed := p.hub.config.IsDirectoryConfirmed == nil || p.hub.config.IsDirectoryConfirmed()
+	isConfirmed := p.hub.isDirectoryConfirmed()
 	settings, err := p.hub.waitForSettings(ctx)
 	if err != nil {
 		return nil, err
@@ -55,6 +55,20 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 		return nil, err
 	}
 	return &wire.EnrollResponse{Certificate: certificate, AcceptsFormerCertificate: true}, nil
+}
+
+func (h *Hub) isDirectoryConfirmed() bool {
+	return h.config.IsDirectoryConfirmed == nil || h.config.IsDirectoryConfirmed()
+}
+
+// checkAdmission refuses a revoked peer. CodeDenied ends the peer's process, so it needs a confirmed directory: another may lack a readmission.
+func (h *Hub) checkAdmission(principal identity.Principal) error {
+	isConfirmed := h.isDirectoryConfirmed()
+	err := h.settings.Load().checkRevocation(principal.PeerID, principal.InvitationID)
+	if err != nil && !isConfirmed {
+		return link.Errorf(link.CodeUnavailable, "gateway %s has not confirmed that its directory is current, in which %v", h.config.AdvertiseAddress, err)
+	}
+	return err
 }
 
 func newRevokedInvitationError(invitationID uint64) error {
@@ -98,7 +112,7 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := settings.checkRevocation(p.principal.PeerID, p.principal.InvitationID); err != nil {
+	if err := h.checkAdmission(p.principal); err != nil {
 		return nil, err
 	}
 	s := newSession(conn, p.principal, request, spec, receivedAt)

@@ -47,6 +47,7 @@ type testGateway struct {
 	stop  func()
 	// lastSeenPath applies from the next start.
 	lastSeenPath string
+	isConfirmed  func() bool
 	// network carries the connections that the gateway dials.
 	network *delayNetwork
 }
@@ -90,11 +91,12 @@ func (c *testCluster) startGateway(g *testGateway) {
 
 func (c *testCluster) serveGateway(g *testGateway) {
 	g.Hub = New(Config{
-		Authority:        c.authority,
-		Pool:             livenesstest.NewPoolOn(c.t, g.network, c.authority),
-		AdvertiseAddress: g.proxy.GetAddress(),
-		LastSeenPath:     g.lastSeenPath,
-		Logger:           slog.New(slog.DiscardHandler),
+		Authority:            c.authority,
+		Pool:                 livenesstest.NewPoolOn(c.t, g.network, c.authority),
+		AdvertiseAddress:     g.proxy.GetAddress(),
+		LastSeenPath:         g.lastSeenPath,
+		IsDirectoryConfirmed: g.isConfirmed,
+		Logger:               slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts
 	g.stop = g.proxy.Serve(c.t, g.Serve)

@@ -19,7 +19,3 @@ func selectRecentPeers(timesMs map[uint64]int64, now time.Time) []uint64 {
 // ListStoredRecentPeers returns the peers that, according to the disk at the gateway's start, were online when the gateway
 // last ran with a confirmed directory. The caller must not modify the result.
 func (h *Hub) ListStoredRecentPeers() []uint64 { return h.log.storedRecentPeerIDs }
-
-func (h *Hub) isDirectoryConfirmed() bool {
-	return h.config.IsDirectoryConfirmed == nil || h.config.IsDirectoryConfirmed()
-}

@@ -66,7 +66,7 @@ func (h *Hub) installSession(s, incumbent *session, sent *settings) (isInstalled
 	defer h.mutex.Unlock()
 	peerID := s.principal.PeerID
 	// Checked again under the mutex, so that SetDirectory either sees the session or is seen here.
-	if err := h.settings.Load().checkRevocation(peerID, s.principal.InvitationID); err != nil {
+	if err := h.checkAdmission(s.principal); err != nil {
 		return false, err
 	}
 	switch {
