@@ -2,7 +2,10 @@ package s3api
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOnlySignedRequestsCountAsUnaltered(t *testing.T) {
@@ -22,5 +25,31 @@ func TestOnlySignedRequestsCountAsUnaltered(t *testing.T) {
 		if actual := e.isUnalteredRequest(); actual != test.expected {
 			t.Errorf("%s: isUnalteredRequest is %v; expected %v", name, actual, test.expected)
 		}
+	}
+}
+
+func TestInterimResponsesGoOnlyToUnalteredRequestsOfBotocore(t *testing.T) {
+	const boto = "Boto3/1.35.0 Botocore/1.35.0"
+	signed := &signature{signedHeaders: "host"}
+	for name, test := range map[string]struct {
+		protocol, userAgent string
+		signature           *signature
+		expected            bool
+	}{
+		"boto3":     {"HTTP/1.1", boto, signed, true},
+		"aws CLI":   {"HTTP/1.1", "aws-cli/2.15.0", signed, true},
+		"rclone":    {"HTTP/1.1", "rclone/v1.60.1", signed, false},
+		"HTTP/1.0":  {"HTTP/1.0", boto, signed, false},
+		"anonymous": {"HTTP/1.1", boto, nil, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			recorder := httptest.NewRecorder()
+			e := &exchange{writer: recorder, signature: test.signature, request: &http.Request{Proto: test.protocol, Header: http.Header{"User-Agent": {test.userAgent}}}}
+			stop := e.startInterimResponses()
+			time.Sleep(interimInterval * 3 / 2)
+			if stop(); (recorder.Code == http.StatusContinue) != test.expected {
+				t.Errorf("%s: the first status is %d; expected an interim response: %v", name, recorder.Code, test.expected)
+			}
+		})
 	}
 }
