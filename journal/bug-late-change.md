@@ -50,5 +50,5 @@ The same tester showed that a move took its source from a later `put`; that vers
 **Repeated uploads by hash.** Two model testers found that a late attempt pinned a file that had a name by then, and wrote copies that an outage of the catalog then served. The leader now checks the key at the intent, and a recorded key never adds the reference.
 
 **What remains.** For any other client's held request, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
-must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a change of metadata; neither destroys content. A command that the leader proposed before its deadline can commit just after the 503, but
+must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a change of metadata; neither destroys content. A move's delete of its source that was sent before the disconnect applies within its deadline, even if a script has removed the destination since; the two keys share no shard. A command that the leader proposed before its deadline can commit just after the 503, but
 never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

@@ -58,7 +58,7 @@ func (r *response) WriteHeader(status int) {
 		return
 	}
 	if status == http.StatusContinue {
-		r.output = append(r.output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+		r.output = append(r.appendHeader(status), "\r\n"...)
 		_ = r.send(nil) // The next write reports the same error.
 		return
 	}
@@ -69,15 +69,21 @@ func (r *response) WriteHeader(status int) {
 	if r.shouldClose {
 		r.header.Set("Connection", "close")
 	}
+	output := r.appendHeader(status)
+	if now := time.Now(); now.Unix() != r.dateSeconds {
+		r.dateSeconds, r.dateLine = now.Unix(), appendField(r.dateLine[:0], "Date", []string{now.UTC().Format(http.TimeFormat)})
+	}
+	r.output = append(append(output, r.dateLine...), "\r\n"...)
+}
+
+// appendHeader returns the buffered output with a status line and the fields so far.
+func (r *response) appendHeader(status int) []byte {
 	output := strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(status), 10)
 	output = append(append(append(output, ' '), http.StatusText(status)...), "\r\n"...)
 	for name, values := range r.header {
 		output = appendField(output, name, values)
 	}
-	if now := time.Now(); now.Unix() != r.dateSeconds {
-		r.dateSeconds, r.dateLine = now.Unix(), appendField(r.dateLine[:0], "Date", []string{now.UTC().Format(http.TimeFormat)})
-	}
-	r.output = append(append(output, r.dateLine...), "\r\n"...)
+	return output
 }
 
 // frameBody sets the headers that delimit the body (RFC 9112, section 6).

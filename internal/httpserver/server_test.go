@@ -240,6 +240,7 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 func TestReadLoopSendsInterimResponseAtOnce(t *testing.T) {
 	received := make(chan struct{})
 	conn := startServer(t, Config{Handler: newHandler(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
 		writer.WriteHeader(http.StatusContinue)
 		select {
 		case <-received:
@@ -248,7 +249,9 @@ func TestReadLoopSendsInterimResponseAtOnce(t *testing.T) {
 		fmt.Fprint(writer, "body")
 	})}, false).dialReadLoop()
 	conn.sendRead("/special")
-	conn.receive("GET", http.StatusContinue)
+	if interim, _ := conn.receive("GET", http.StatusContinue); interim.Header.Get("Cache-Control") != "no-store" {
+		t.Errorf("the interim response has the header %v; expected the pending Cache-Control", interim.Header)
+	}
 	close(received)
 	if _, body := conn.receive("GET", http.StatusOK); string(body) != "body" {
 		t.Errorf("the body is %q", body)

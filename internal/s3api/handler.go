@@ -93,7 +93,7 @@ type exchange struct {
 	// xmlMemoryBytes is the request's share of xmlMemory.
 	xmlMemory      *semaphore.Weighted
 	xmlMemoryBytes int64
-	// hasSentInterim is set by startInterimResponses.
+	// hasSentInterim is set by sendInterimResponse.
 	hasSentInterim bool
 }
 

@@ -9,22 +9,34 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
-const interimInterval = 3 * time.Second
+// interimInterval is just below the 60 s for which boto3 and the aws CLI wait for a byte. Proxies handle interim
+// responses badly, so only a request that would soon fail without them gets any.
+const interimInterval = 50 * time.Second
 
-// startInterimResponses keeps boto3 and the aws CLI, which wait 60 s for a byte, from timing out while a response is
-// verified or an upload is stored. The caller must not use the response until it has called stop.
-//
-// The status is 100 because Python takes any other for the final one. Other clients get none: older Go clients accept
-// only five, and nginx passes them on correctly only over HTTP/1.1.
+// proxyHeaders are those by which a proxy shows itself.
+var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+// startInterimResponses keeps a client from timing out while a response is verified or an upload is stored. The caller
+// must not use the response until it has called stop.
 func (e *exchange) startInterimResponses() (stop func()) {
-	userAgent := e.request.UserAgent()
-	if e.request.Proto != "HTTP/1.1" || !strings.HasPrefix(userAgent, "aws-cli/") && !strings.Contains(userAgent, "Botocore/") || !e.isUnalteredRequest() {
+	if !e.acceptsInterimResponses() {
 		return func() {}
 	}
-	return syncutil.StartPeriodic(interimInterval, func() {
-		e.hasSentInterim = true
-		e.writer.WriteHeader(http.StatusContinue)
-	})
+	return syncutil.StartPeriodic(interimInterval, e.sendInterimResponse)
+}
+
+// acceptsInterimResponses excludes other programs, because older Go clients accept only five.
+func (e *exchange) acceptsInterimResponses() bool {
+	userAgent := e.request.UserAgent()
+	return e.request.Proto == "HTTP/1.1" && (strings.HasPrefix(userAgent, "aws-cli/") || strings.Contains(userAgent, "Botocore/")) &&
+		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return e.request.Header[name] != nil }) && e.isUnalteredRequest()
+}
+
+// sendInterimResponse uses status 100 because Python takes any other for the final one. It has the pending header, whose
+// Cache-Control keeps nginx, which takes even this for the final one, from caching what follows.
+func (e *exchange) sendInterimResponse() {
+	e.hasSentInterim = true
+	e.writer.WriteHeader(http.StatusContinue)
 }
 
 // isUnalteredRequest reports whether a signature shows that no proxy has changed what the request asks for. After an interim
