@@ -66,7 +66,9 @@ func (s *Store) Append(request *wire.AppendRequest, payload []byte) (isComplete 
 	}
 	defer s.endRequest(&err)
 	p := s.getOrCreatePack(request.VolumeId)
-	if request.Staged {
+	if !request.Staged {
+		p.reloadBeforeRewrite(target)
+	} else {
 		p.mu.Lock()
 		err = p.checkFences(target)
 		p.mu.Unlock()
@@ -270,6 +272,13 @@ func (p *pack) findStoredCopy(target record) (record, bool) {
 	defer p.mu.Unlock()
 	stored := p.findEntry(target.fileID)
 	return stored, hasExtent(stored) && stored.generation == target.generation && stored.size == target.size
+}
+
+// reloadBeforeRewrite lets a write succeed if the index has target only because the pack's deletion is unnoticed.
+func (p *pack) reloadBeforeRewrite(target record) {
+	if _, isStored := p.findStoredCopy(target); isStored {
+		_ = p.reloadIfReplaced() // The write reports a failure that remains.
+	}
 }
 
 func (p *pack) matchesStoredCopy(target record, offset int64, payload []byte) bool {

@@ -33,6 +33,7 @@ func (s *Store) AppendFiles(request *wire.AppendFilesRequest, payload []byte) (f
 	fileErrors = make([]error, len(files))
 	for index, file := range files {
 		if file.write == nil && file.err == nil {
+			p.reloadBeforeRewrite(file.target)
 			_, file.err = p.appendPart(file.target, rand.Uint64(), 0, file.data)
 		}
 		fileErrors[index] = s.classifyError(file.err)

@@ -3,6 +3,8 @@ package pack
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -121,7 +123,10 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 	if err != nil && ctx.Err() == nil {
 		p.store.logger.Warn("pack maintenance failed", "path", p.path, "error", err)
 		p.mu.Lock()
-		p.pendingWork.retryTime = time.Now().Add(retryInterval)
+		// A pack that was just found deleted needs a reload, which has not failed yet.
+		if failure != nil || p.failure == nil || !errors.Is(err, fs.ErrNotExist) {
+			p.pendingWork.retryTime = time.Now().Add(retryInterval)
+		}
 		p.mu.Unlock()
 	}
 	return isPending || hasWrites || hasReadErrors || err != nil
