@@ -161,6 +161,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.destroyCoordinators()
 	c.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
 	c.waitForPeersOnline(storedPeerCount)
+	c.waitUntilReadable(append([]testFile{storedPhoto, storedMultipart}, storedFiles...)...)
 	var restoredKeys []string
 	for object, err := range c.client.ListObjects(client.AllowIncompleteListings(t.Context()), client.Name{Bucket: *s3Bucket}) {
 		c.require(err)

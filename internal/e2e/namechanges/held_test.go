@@ -43,11 +43,19 @@ func (c testCluster) newClient(transport http.RoundTripper) *client.Client {
 func (c testCluster) runWithHeldRequest(change func(*client.Client) error, next, check func()) {
 	c.T.Helper()
 	for passCount := range 2 {
-		next()
-		transport := &selectingTransport{passCount: passCount}
-		if err := change(c.newClient(transport)); !errors.Is(err, client.ErrUnavailable) {
-			c.T.Fatalf("with %d requests passed, the change returned %v; expected client.ErrUnavailable", passCount, err)
-		}
+		var transport *selectingTransport
+		c.WaitUntil(func() error {
+			next()
+			transport = &selectingTransport{passCount: passCount}
+			err := change(c.newClient(transport))
+			if !errors.Is(err, client.ErrUnavailable) {
+				c.T.Fatalf("with %d requests passed, the change returned %v; expected client.ErrUnavailable", passCount, err)
+			}
+			if transport.delayed == nil {
+				return err // A gateway has refused the passed request with 503.
+			}
+			return nil
+		})
 		next()
 		response, err := http.DefaultTransport.RoundTrip(transport.delayed)
 		c.Require(err)

@@ -2,55 +2,104 @@ package namechanges
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
-// sendOvertakenDelete leaves a delete in a paused gateway's socket, and uploads the key through the other gateway.
-func (c testCluster) sendOvertakenDelete(content []byte) (conn *net.TCPConn, resumeGateway func()) {
+const (
+	// minSilence exceeds the quarter of a second after a request from which the rule covers writes. The kernel's clock is coarse.
+	minSilence = time.Second
+	// maxSilence is the longest after which a gateway probes a client, and longSilenceReason is in its refusal after that.
+	maxSilence        = 9 * time.Second
+	longSilenceReason = "silent for over 9s"
+)
+
+// overtakenRequests would each remove the key photo.
+var overtakenRequests = map[string]struct {
+	line          string
+	successStatus int
+}{
+	"delete": {"DELETE " + makeObjectPath("photo"), http.StatusNoContent},
+	"move":   {"PUT " + makeObjectPath("moved") + "?move_from=" + bucket + "/photo", http.StatusOK},
+}
+
+// pauseAllThreads waits for the signal's effect. On a loaded machine a node can serve a whole request after PauseNode has returned.
+func (c testCluster) pauseAllThreads(name string) {
 	c.T.Helper()
+	c.ApplyToNodes(c.PauseNode, name)
+	c.WaitUntil(func() error {
+		threads, err := procfs.AllThreads(c.GetNode(name).PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err != nil || stat.State != "T" {
+				return errors.Join(fmt.Errorf("thread %d has state %q; expected T", thread.PID, stat.State), err)
+			}
+		}
+		return err
+	})
+}
+
+// sendOvertakenRequest leaves a request in a paused gateway's socket. It uploads content as photo through the other gateway
+// until one upload has begun after silence. prepareSocket may be nil. It then resumes the gateway, and returns the answer.
+func (c testCluster) sendOvertakenRequest(line string, content []byte, silence time.Duration, prepareSocket func(*net.TCPConn)) (status int, body string) {
+	c.T.Helper()
+	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), content) // The gateway has started completely.
 	paused := c.ListNodes(localcluster.RoleGateway)[1]
-	c.ApplyToNodes(c.PauseNode, paused)
-	dialed, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.T.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
+	c.pauseAllThreads(paused)
+	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.T.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
 	c.Require(err)
-	c.T.Cleanup(func() { c.Require(dialed.Close()) })
-	_, err = fmt.Fprintf(dialed, "DELETE %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n", makeObjectPath("photo"), c.Manifest().Token)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", line, c.Manifest().Token)
 	c.Require(err)
-	// The rule covers writes that begin a quarter of a second after the request, and the kernel's clock is coarse.
-	laterThan := time.Now().Add(time.Second)
+	laterThan := time.Now().Add(silence)
 	c.WaitUntil(func() error {
 		startedAt := time.Now()
-		if c.WaitForAnswer(0, http.MethodPut, makeObjectPath("photo"), content).StatusCode != http.StatusOK || startedAt.Before(laterThan) {
+		if startedAt.Before(laterThan) || c.WaitForAnswer(0, http.MethodPut, makeObjectPath("photo"), content).StatusCode != http.StatusOK {
 			return fmt.Errorf("no upload that began after %v has succeeded", laterThan)
 		}
 		return nil
 	})
-	return dialed.(*net.TCPConn), func() { c.ApplyToNodes(c.ResumeNode, paused) }
-}
-
-func (c testCluster) receiveStatus(conn net.Conn) int {
-	c.T.Helper()
+	if prepareSocket != nil {
+		prepareSocket(conn.(*net.TCPConn))
+	}
+	c.ApplyToNodes(c.ResumeNode, paused)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	c.Require(err)
-	c.Require(response.Body.Close())
-	return response.StatusCode
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	c.Require(err)
+	return response.StatusCode, string(data)
 }
 
-// A filter drops what the client's socket receives, as an outage does that has also dropped its disconnect.
-func TestChangeOfSilentClientKeepsLaterUpload(t *testing.T) {
-	c, content := startCluster(t), makeContent()
-	conn, resumeGateway := c.sendOvertakenDelete(content)
+// sendProbedRequest is sendOvertakenRequest with minSilence. It starts again if a loaded machine has prolonged the silence
+// beyond maxSilence, and the gateway has refused the request for that reason.
+func (c testCluster) sendProbedRequest(line string, content []byte, prepareSocket func(*net.TCPConn)) (status int, body string) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		startedAt := time.Now()
+		status, body = c.sendOvertakenRequest(line, content, minSilence, prepareSocket)
+		if duration := time.Since(startedAt); duration > maxSilence && strings.Contains(body, longSilenceReason) {
+			return fmt.Errorf("the request took %v; expected at most %v", duration, maxSilence)
+		}
+		return nil
+	})
+	return status, body
+}
+
+// dropProbes makes conn receive only segments with data: TCP's header has at most 60 bytes, and a response more.
+func (c testCluster) dropProbes(conn *net.TCPConn) {
 	raw, err := conn.SyscallConn()
 	c.Require(err)
-	// It passes only segments with data: TCP's header has at most 60 bytes, and a response more.
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
 		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: 60, Jt: 1},
@@ -61,18 +110,39 @@ func TestChangeOfSilentClientKeepsLaterUpload(t *testing.T) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	}))
 	c.Require(err)
-	resumeGateway()
-	if status := c.receiveStatus(conn); status != http.StatusServiceUnavailable {
-		t.Errorf("the delete has status %d; expected 503", status)
+}
+
+// A filter drops what the client's socket receives, as an outage does that has also dropped its disconnect.
+func TestChangeOfSilentClientKeepsLaterUpload(t *testing.T) {
+	c := startCluster(t)
+	for name, request := range overtakenRequests {
+		c.runSubtest(name, func(c testCluster) {
+			content := makeContent()
+			if status, body := c.sendProbedRequest(request.line, content, c.dropProbes); status != http.StatusServiceUnavailable || !strings.Contains(body, "acknowledges no probe") {
+				c.T.Errorf("the request has status %d: %s; expected 503 for the probe", status, body)
+			}
+			c.requireContent(makeObjectPath("photo"), content)
+		})
 	}
-	c.requireContent(makeObjectPath("photo"), content)
 }
 
 func TestOvertakenChangeOfProbedClientSucceeds(t *testing.T) {
 	c := startCluster(t)
-	conn, resumeGateway := c.sendOvertakenDelete(makeContent())
-	resumeGateway()
-	if status := c.receiveStatus(conn); status != http.StatusNoContent {
-		t.Errorf("the delete has status %d; expected 204", status)
+	for name, request := range overtakenRequests {
+		c.runSubtest(name, func(c testCluster) {
+			if status, body := c.sendProbedRequest(request.line, makeContent(), nil); status != request.successStatus {
+				c.T.Errorf("the request has status %d: %s; expected %d", status, body, request.successStatus)
+			}
+		})
 	}
+}
+
+// The client's host would acknowledge a probe, as one does that has yet to repeat a lost FIN.
+func TestChangeOfLongSilentClientKeepsLaterUpload(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	status, body := c.sendOvertakenRequest(overtakenRequests["delete"].line, content, maxSilence+minSilence, nil)
+	if status != http.StatusServiceUnavailable || !strings.Contains(body, longSilenceReason) {
+		t.Errorf("the delete has status %d: %s; expected 503 for the silence", status, body)
+	}
+	c.requireContent(makeObjectPath("photo"), content)
 }

@@ -164,8 +164,12 @@ func TestMarkedPeersThatReturnUndoDeleteOfRecover(t *testing.T) {
 
 // The second backup is the newer one, and has the orders to remove the copies that were acknowledged after the first restore.
 func TestRestoreOfDeleteKeepsLaterAcknowledgement(t *testing.T) {
-	for name, missedCount := range map[string]int{"holders on record": 3, "other holders": 0} {
+	for name, test := range map[string]struct {
+		missedCount int
+		isReplaced  bool
+	}{"holders on record": {3, false}, "other holders": {0, false}, "replaced generation": {0, true}} {
 		t.Run(name, func(t *testing.T) {
+			missedCount := test.missedCount
 			c := startCluster(t, func(options *localcluster.Options) {
 				options.Peers, options.Settings.Target = localcluster.GeneratePeers(12), 3
 			})
@@ -175,11 +179,15 @@ func TestRestoreOfDeleteKeepsLaterAcknowledgement(t *testing.T) {
 			c.deleteByHash(file)
 			c.WaitForDiskCopies(file, missedCount)
 			newerPath := c.takeBackup()
-			// A holder with a tombstone would make the upload replace the generation.
-			c.ApplyToNodes(c.KillNode, holders[missedCount:]...)
+			// A running holder with a tombstone makes the upload replace the generation.
+			var stopped []string
+			if !test.isReplaced {
+				stopped = holders[missedCount:]
+			}
+			c.ApplyToNodes(c.KillNode, stopped...)
 			c.restoreBackup(olderPath, holders[:missedCount]...)
 			c.Upload(file.Content)
-			c.restoreBackup(newerPath, holders[missedCount:]...)
+			c.restoreBackup(newerPath, stopped...)
 			c.recoverAfterReopening(file)
 		})
 	}

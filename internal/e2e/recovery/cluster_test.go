@@ -53,6 +53,12 @@ func (c testCluster) wipeCoordinators() {
 	c.ApplyToNodes(c.StartNode, c.coordinators...)
 }
 
+// killHolders kills the coordinators first, which would otherwise repair the file between the kills of two holders.
+func (c testCluster) killHolders(holders []string) {
+	c.T.Helper()
+	c.ApplyToNodes(c.KillNode, slices.Concat(c.coordinators, holders)...)
+}
+
 func (c testCluster) waitForRunningPeers() {
 	c.T.Helper()
 	c.WaitForPeersOnline(len(slices.DeleteFunc(c.ListNodes(localcluster.RolePeer), func(name string) bool { return !c.IsNodeRunning(name) })))

@@ -86,7 +86,7 @@ func TestDeleteCoversGenerationOfLostHistory(t *testing.T) {
 	})
 	backupPath := c.takeBackup()
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	c.ApplyToNodes(c.KillNode, holders...)
+	c.killHolders(holders)
 	c.restoreBackup(backupPath)
 	c.Upload(file.Content)
 	c.deleteByHash(file)

@@ -97,7 +97,16 @@ func TestCopyLimitOutlastsSecondRestore(t *testing.T) {
 }
 
 func TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage(t *testing.T) {
-	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(12) })
+	// A running holder with a tombstone makes the upload replace the generation, which no gateway's tombstone then covers.
+	for name, isReplaced := range map[string]bool{"same generation": false, "replaced generation": true} {
+		t.Run(name, func(t *testing.T) { testUploadOfUnconfirmedCopy(t, isReplaced) })
+	}
+}
+
+func testUploadOfUnconfirmedCopy(t *testing.T, isReplaced bool) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.Peers = 3, localcluster.GeneratePeers(12)
+	})
 	c.uploadToAll(clustertest.MakeContent(1000))
 	backupPath := c.takeBackup()
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
@@ -107,17 +116,18 @@ func TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage(t *testing.T) {
 	c.ApplyToNodes(c.KillNode, holders[2:]...)
 	c.restoreBackup(backupPath, holders[0])
 	c.runRecoverWithAnyExitCode()
-	c.ApplyToNodes(c.StartNode, holders[2:]...)
+	if isReplaced {
+		c.ApplyToNodes(c.StartNode, holders[2:]...)
+	} else {
+		c.ApplyToNodes(c.KillNode, holders[1])
+	}
 	c.waitForRunningPeers()
 	c.Upload(file.Content)
 	c.ApplyToNodes(c.KillNode, c.coordinators...)
 	for index := range c.ListNodes(localcluster.RoleGateway) {
-		c.WaitUntil(func() error {
-			response, err := c.SendRequest(index, http.MethodGet, getFilePath(file), nil)
-			if err == nil && response.StatusCode != http.StatusOK {
-				err = fmt.Errorf("gateway %d answered %d, with copies on %v", index, response.StatusCode, c.ListDiskCopies(file))
-			}
-			return err
-		})
+		response, err := c.SendRequest(index, http.MethodGet, getFilePath(file), nil)
+		if c.Require(err); response.StatusCode != http.StatusOK {
+			t.Errorf("gateway %d answered %d: %s; the copies are on %v", index, response.StatusCode, response.Body, c.ListDiskCopies(file))
+		}
 	}
 }

@@ -57,7 +57,7 @@ func TestForgottenFileOfExpiredHoldersIsNotAbsent(t *testing.T) {
 		return err
 	})
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	c.ApplyToNodes(c.KillNode, holders...)
+	c.killHolders(holders)
 	c.restoreBackup(backupPath)
 	c.WaitUntil(func() error {
 		page, err := wire.ReadRosterPage.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.RosterPageRequest{})
@@ -70,7 +70,13 @@ func TestForgottenFileOfExpiredHoldersIsNotAbsent(t *testing.T) {
 		t.Fatalf("recover reported %+v; expected %d awaited peers", report, len(holders))
 	}
 	c.requireUnavailable(file)
-	c.runRecover(cliutil.ExitSuccess, "--ignore-expired-peers")
+	// A restored roster corrects its absences once, which can undo an expiry for a moment. The report then shows that.
+	c.WaitUntil(func() error {
+		if report := c.runRecover(cliutil.ExitSuccess, "--ignore-expired-peers"); report.AwaitedPeers != 0 {
+			return fmt.Errorf("recover reported %+v; expected no awaited peer", report)
+		}
+		return nil
+	})
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 }
 
@@ -78,7 +84,7 @@ func TestForgottenFileOfUnknownHoldersIsNotAbsent(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
 	gateways := c.ListNodes(localcluster.RoleGateway)
-	c.ApplyToNodes(c.KillNode, holders...)
+	c.killHolders(holders)
 	c.ApplyToNodes(c.WipeNode, gateways...)
 	c.wipeCoordinators()
 	var credential struct{ Token string }

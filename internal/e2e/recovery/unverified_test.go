@@ -59,8 +59,7 @@ func TestRecoveryAwaitsHoldersThatLeaveDuringVerification(t *testing.T) {
 func TestRecoveryAwaitsHoldersThatOnlyGatewaysKnow(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	c.ApplyToNodes(c.KillNode, holders...)
-	c.waitForRunningPeers()
+	c.killHolders(holders)
 	c.wipeCoordinators()
 	var credential struct{ Token string }
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", "1")
