@@ -28,10 +28,23 @@ func TestHandover(t *testing.T) {
 	})
 }
 
+// silenceVoter cuts a voter's power, and waits until its last messages have reached issuer. One that arrived later would end a token.
+func (c *testCluster) silenceVoter(voter, issuer *testNode) {
+	cutPower(voter)
+	stopTime := time.Now()
+	testutil.WaitUntil(c.t, "the issuer no longer hears from the voter", func() (isSilent bool) {
+		_ = issuer.getGroup().callInLoop(c.t.Context(), func(r *replica) error {
+			isSilent = min(time.Since(stopTime), time.Since(r.getContact(voter.address).heardAt)) > 3*heartbeatTicks*tickInterval
+			return nil
+		})
+		return isSilent
+	})
+}
+
 // startWithOneVoterDown returns a cluster whose third node has lost its power.
 func startWithOneVoterDown(t *testing.T) (c *testCluster, issuer, restarted *testNode) {
 	c = startTestCluster(t, 3, 3)
-	cutPower(c.nodes[2])
+	c.silenceVoter(c.nodes[2], c.nodes[0])
 	c.commitCommands(3)
 	return c, c.nodes[0], c.nodes[1]
 }
@@ -68,7 +81,7 @@ func testRestartBeforeCatchUp(t *testing.T) {
 	})
 	node.isIsolated.Store(true)
 	c.commitCommands(3)
-	cutPower(c.nodes[2])
+	c.silenceVoter(c.nodes[2], c.nodes[0])
 	stopNodes(node)
 	startNodes(node)
 	testutil.WaitUntil(t, "the node has surveyed the issuer, and lacks its entries", func() (isBehind bool) {

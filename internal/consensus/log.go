@@ -98,6 +98,12 @@ func estimateEntryBytes(entry *raftpb.Entry) uint64 {
 	return uint64(len(entry.Data)) + entryOverheadBytes
 }
 
+// computeCacheCharge lets the cache keep a few entries that exceed its size. The Raft loop would otherwise read such an entry
+// from the disk for its apply and for each resend, and send no heartbeat meanwhile.
+func computeCacheCharge(entry *raftpb.Entry) uint64 {
+	return min(estimateEntryBytes(entry), maxAppendMessageBytes)
+}
+
 // appendEntries replaces the log from the first of entries onward.
 func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
 	if first := entries[0].GetIndex(); first <= l.last.index {
@@ -118,11 +124,11 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
 			l.pendingMemberships = append(l.pendingMemberships, membership)
 		}
 		l.estimatedBytes += estimateEntryBytes(entry)
-		l.cachedBytes += estimateEntryBytes(entry)
+		l.cachedBytes += computeCacheCharge(entry)
 	}
 	l.cachedEntries = append(l.cachedEntries, entries...)
 	for l.cachedBytes > maxCachedEntryBytes {
-		l.cachedBytes -= estimateEntryBytes(l.cachedEntries[0])
+		l.cachedBytes -= computeCacheCharge(l.cachedEntries[0])
 		l.cachedEntries[0] = nil
 		l.cachedEntries = l.cachedEntries[1:]
 	}

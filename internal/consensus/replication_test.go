@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
@@ -339,4 +340,15 @@ func testReplaceStoppedVoter(t *testing.T) {
 	startNodes(c.nodes[2])
 	testutil.WaitUntil(t, "the removed replica deletes itself", func() bool { return c.nodes[2].getGroup() == nil })
 	c.verifyReplicas(voters...)
+}
+
+func TestLargestEntryIsCached(t *testing.T) {
+	log := &raftLog{compacted: seedEntry, last: seedEntry, termStarts: []entryID{seedEntry}}
+	for offset, size := range []int{MaxCommandBytes, 16} {
+		entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(seedEntry.index + 1 + uint64(offset)), Data: make([]byte, size)}
+		testutil.RequireNoError(t, log.appendEntries([]*raftpb.Entry{entry}))
+	}
+	if len(log.cachedEntries) != 2 {
+		t.Errorf("the cache has %d entries; expected the largest command and the next", len(log.cachedEntries))
+	}
 }
