@@ -53,21 +53,30 @@ func (s *Session) listGatewayDirectories(
 	return directories, failures
 }
 
-// waitForLatestEpoch returns the client's directory, unless a gateway has one of a restore that replaced it.
-func (s *Session) waitForLatestEpoch(ctx context.Context) (*wire.Directory, error) {
-	s.gatewayQuery.Do(func() {
-		s.gatewayDirectories, _ = s.listGatewayDirectories(ctx, s.client.GetDirectory().GatewayAddresses, epochQueryTimeout)
-	})
+// collectGatewayDirectories asks those of addresses that the session has not asked yet, and returns all answers so far.
+func (s *Session) collectGatewayDirectories(ctx context.Context, addresses []string) []*wire.Directory {
+	s.gatewayMutex.Lock()
+	defer s.gatewayMutex.Unlock()
+	unasked := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(s.askedGateways, address) })
+	directories, _ := s.listGatewayDirectories(ctx, unasked, epochQueryTimeout)
+	s.askedGateways, s.gatewayDirectories = append(s.askedGateways, unasked...), append(s.gatewayDirectories, directories...)
+	return s.gatewayDirectories
+}
+
+// waitForLatestEpoch returns the client's directory, unless a gateway at addresses, or one that was asked earlier, has one
+// of a restore that replaced it.
+func (s *Session) waitForLatestEpoch(ctx context.Context, addresses []string) (*wire.Directory, error) {
+	directories := s.collectGatewayDirectories(ctx, addresses)
 	// The first coordinator that answered may be the only one with an old disk.
 	for deadline := time.Now().Add(statusTimeout); ; {
 		own := s.client.GetDirectory()
-		index := slices.IndexFunc(s.gatewayDirectories, func(other *wire.Directory) bool {
+		index := slices.IndexFunc(directories, func(other *wire.Directory) bool {
 			return other.Epoch != own.Epoch && other.EpochTimeMs > own.EpochTimeMs
 		})
 		if index < 0 {
 			return own, nil
 		}
-		if later := s.gatewayDirectories[index]; time.Now().After(deadline) || !syncutil.Sleep(ctx, pollInterval) {
+		if later := directories[index]; time.Now().After(deadline) || !syncutil.Sleep(ctx, pollInterval) {
 			return nil, link.Errorf(link.CodeUnavailable, "the coordinators %v have epoch %d, which a restore replaced with epoch %d on %v; "+
 				"start those on their current disks, and use that restore's cluster file", own.CoordinatorAddresses, own.Epoch, later.Epoch, later.CoordinatorAddresses)
 		}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -30,8 +32,9 @@ type Session struct {
 	logger  *slog.Logger
 	pool    *link.Pool
 	client  *clusterclient.Client
-	// gatewayQuery sets gatewayDirectories.
-	gatewayQuery       sync.Once
+	// gatewayMutex guards the addresses that were asked for their directories, and the answers.
+	gatewayMutex       sync.Mutex
+	askedGateways      []string
 	gatewayDirectories []*wire.Directory
 }
 
@@ -81,13 +84,24 @@ func (s *Session) GetDirectory(ctx context.Context) (*wire.Directory, error) {
 	if _, err := s.client.WaitForDirectory(ctx); err != nil {
 		return nil, err
 	}
-	return s.waitForLatestEpoch(ctx)
+	return s.waitForLatestEpoch(ctx, s.client.GetDirectory().GatewayAddresses)
 }
 
 // UpdateDirectory commits a change, which may be empty, and returns the current directory.
 func (s *Session) UpdateDirectory(ctx context.Context, request *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
 	if _, err := s.GetDirectory(ctx); err != nil {
 		return nil, err
+	}
+	// A coordinator that has just started reports a directory before it has replayed its log, which may register gateways.
+	current, err := clusterclient.UpdateDirectory(ctx, s.getLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.waitForLatestEpoch(ctx, current.GatewayAddresses); err != nil {
+		return nil, err
+	}
+	if proto.Size(request) == 0 {
+		return current, nil
 	}
 	return clusterclient.UpdateDirectory(ctx, s.getLeader(wire.RootGroup), request)
 }
@@ -102,12 +116,12 @@ func (s *Session) GetNewestDirectory(ctx context.Context) (*wire.Directory, erro
 	if _, err := s.GetDirectory(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	leaderContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	if directory, err := s.GetCurrentDirectory(ctx); err == nil {
+	if directory, err := s.GetCurrentDirectory(leaderContext); err == nil {
 		return directory, nil
 	}
-	return s.client.GetDirectory(), nil
+	return s.waitForLatestEpoch(ctx, nil)
 }
 
 // FindPeers returns the peers that have a name or a hexadecimal ID.
