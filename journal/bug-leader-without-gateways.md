@@ -10,4 +10,6 @@
 
 **Test.** `TestCoordinatorWithoutGatewaysLeadsNoGroup` in `internal/coordinator`.
 
-**What remains.** Only a leader serves a shard, so if every voter is cut off from some gateway, one of those answers 503 for it. A fault that only stops gateways from dialing a coordinator is not noticed.
+**What remains.** Only a leader serves a shard, so if every voter is cut off from some gateway, one of those answers 503 for it (`TestGatewaysReachLeaderWhileEachLacksOneVoter`); a fix needs coordinators that forward calls.
+A fault that only stops gateways from dialing a coordinator is not noticed, as another model tester showed with a one-way firewall (`TestGatewayReachesLeaderThatItCannotDial`). The count has only the coordinator's own watches.
+Gateways could report their failed calls in the responses to those; that was not tried.

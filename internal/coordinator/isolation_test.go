@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
@@ -47,8 +51,7 @@ func TestCoordinatorWithoutGatewaysLeadsNoGroup(t *testing.T) {
 	}
 }
 
-func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
-	t.Parallel()
+func startThreeCoordinators(t *testing.T) (*testCluster, *wire.Directory) {
 	c := newTestCluster(t, 0)
 	third, addresses := c.configs[0], reserveAddresses(t, 4) // Blocks of another size would overlap.
 	third.DataDirectory, third.ListenAddress, third.MetricsAddress = t.TempDir(), addresses[0], addresses[1]
@@ -64,6 +67,23 @@ func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
 		})
 	}
 	c.waitForHealth(http.StatusOK)
+	return c, directory
+}
+
+func (c *testCluster) registerMockGateway(coordinators []string, maxConnections int64) {
+	request := &wire.UpdateDirectoryRequest{AddGateway: c.startMockGateway(maxConnections)}
+	testutil.WaitUntil(c.t, "the gateway is registered", func() bool {
+		return slices.ContainsFunc(coordinators, func(address string) bool {
+			_, err := wire.UpdateDirectory.Call(c.t.Context(), c.pool.Get(address), request)
+			return err == nil
+		})
+	})
+}
+
+func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
+	t.Parallel()
+	c, directory := startThreeCoordinators(t)
+	coordinators := directory.CoordinatorAddresses
 	countLeaders := func(unreachedCount uint32) (coordinatorCount, groupCount int) {
 		for _, address := range coordinators {
 			status, _ := wire.GetCoordinatorStatus.Call(t.Context(), c.pool.Get(address), &wire.Empty{})
@@ -76,16 +96,65 @@ func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
 	}
 	testutil.WaitUntil(t, "each coordinator leads a group", func() bool { count, _ := countLeaders(0); return count == 3 })
 	for _, limit := range connectionLimits {
-		request := &wire.UpdateDirectoryRequest{AddGateway: c.startMockGateway(limit)}
-		testutil.WaitUntil(t, "the gateway is registered", func() bool {
-			return slices.ContainsFunc(coordinators, func(address string) bool {
-				_, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(address), request)
-				return err == nil
-			})
-		})
+		c.registerMockGateway(coordinators, limit)
 	}
 	testutil.WaitUntil(t, "the two coordinators that reach the last gateway lead every group", func() bool {
 		coordinatorCount, groupCount := countLeaders(uint32(len(connectionLimits) / 2))
 		return coordinatorCount <= 2 && groupCount == len(directory.Groups)
 	})
+}
+
+// newCutOffClient returns a gateway's client of the coordinators, whose dials of blockedAddress fail.
+func (c *testCluster) newCutOffClient(coordinators []string, blockedAddress string) *clusterclient.Client {
+	pool := link.NewPool(identity.NewAuthority(c.configs[0].Cluster.Key).NewClientTLS())
+	pool.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
+		if address == blockedAddress {
+			return nil, errors.New("the coordinator is cut off")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	client := clusterclient.New(clusterclient.Options{Pool: pool, CoordinatorAddresses: coordinators, Logger: c.configs[0].Logger})
+	c.t.Cleanup(func() { client.Close(); pool.Close() })
+	return client
+}
+
+// findUnreachedLeader returns an error unless each client reaches the root group's leader in twice the time that a transfer needs.
+func (c *testCluster) findUnreachedLeader(clients ...*clusterclient.Client) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*(isolationTimeout+c.settings.GetHeartbeatInterval()))
+	defer cancel()
+	var calls errgroup.Group
+	for _, client := range clients {
+		calls.Go(func() error {
+			_, err := wire.UpdateDirectory.Call(ctx, client.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// An election on a loaded machine can move the leadership for a moment, so the symptoms of these two tests are intermittent.
+func TestGatewayReachesLeaderThatItCannotDial(t *testing.T) {
+	t.Parallel()
+	c, directory := startThreeCoordinators(t)
+	coordinators, preferred := directory.CoordinatorAddresses, directory.Groups[wire.RootGroup].Voters[0]
+	c.registerMockGateway(coordinators, math.MaxInt64)
+	testutil.WaitUntil(t, "the preferred coordinator leads", func() bool {
+		_, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(preferred), &wire.UpdateDirectoryRequest{})
+		return err == nil
+	})
+	testutil.RequireNoError(t, c.findUnreachedLeader(c.newCutOffClient(coordinators, "")))
+	testutil.ExpectIntermittentFailure(t, "a leader that reaches the gateways, which cannot dial it", c.findUnreachedLeader(c.newCutOffClient(coordinators, preferred)))
+}
+
+func TestGatewaysReachLeaderWhileEachLacksOneVoter(t *testing.T) {
+	t.Parallel()
+	c, directory := startThreeCoordinators(t)
+	coordinators := directory.CoordinatorAddresses
+	var clients []*clusterclient.Client
+	for _, address := range coordinators {
+		c.registerMockGateway(coordinators, math.MaxInt64)
+		clients = append(clients, c.newCutOffClient(coordinators, address))
+	}
+	testutil.RequireNoError(t, c.findUnreachedLeader(c.newCutOffClient(coordinators, "")))
+	testutil.ExpectIntermittentFailure(t, "every voter is cut off from some gateway", c.findUnreachedLeader(clients...))
 }
