@@ -12,4 +12,4 @@ so that dead copies never displace the target copies. Such a holder gets no slot
 **Tests.** `TestCopyLimitOutlastsSecondRestore` in `internal/e2e/recovery`, and `TestRecoveryTransfersSlotsOfOfflineHolders` in `internal/catalog`.
 `TestSlotsOfUnknownGenerationAreNotTransferred` covers the upload's refusal for a generation that no order removes.
 
-**Cost.** The leader reads the record of each recovered file once more. If such a holder got a real copy in the lost history, that is evicted when it returns, after another was verified.
+**Cost.** The leader reads the record of each recovered file once more. The first version [evicted real copies](bug-recover-evicts-live-copies.md).

@@ -19,8 +19,8 @@ func (t *shardTransaction) transferRecoveredSlots(volume *Volume, generation uin
 	}
 	found := seqset.Of(generation)
 	for index := range volume.Holders {
-		// A holder that has only transferred slots got no copy in this volume.
-		if holder := &volume.Holders[index]; !holder.Unremoved.IsEmpty() && !holder.Unremoved.Intersect(volume.Live).IsEmpty() && holder.SelectReserved(volume.Live).IsEmpty() {
+		// Such a holder's slots may be transferred ones, which do not show that the lost history wrote to it.
+		if holder := &volume.Holders[index]; hasOnlyEmptySlots(volume, holder) {
 			holder.Unreserved = holder.Unreserved.Union(found)
 		}
 	}
@@ -38,7 +38,18 @@ func (t *shardTransaction) transferRecoveredSlots(volume *Volume, generation uin
 			holder = volume.addHolder(peerID, HolderActive)
 			holder.Unreserved = volume.ListFiles()
 		}
-		holder.Unreserved, holder.Unremoved = holder.Unreserved.Subtract(found), holder.Unremoved.Union(found)
+		// The peer may have the found generation too. Its inventory shows that, so the slot is not evicted.
+		volume.giveSlots(holder, found)
+		holder.Missing = holder.Missing.Union(found)
 		freeCount--
 	}
+}
+
+// hasOnlyEmptySlots reports whether a holder has slots of live files, and none with a recorded, damaged or owed copy.
+func hasOnlyEmptySlots(volume *Volume, holder *Holder) bool {
+	if holder.Missing.IsEmpty() || !holder.Owed.IsEmpty() || !holder.Corrupt.IsEmpty() {
+		return false
+	}
+	slots := volume.Live.Subtract(holder.Unreserved)
+	return !slots.IsEmpty() && slots.Subtract(holder.Missing).IsEmpty()
 }

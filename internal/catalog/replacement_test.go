@@ -90,6 +90,12 @@ func TestRecoveryTransfersSlotsOfOfflineHolders(t *testing.T) {
 	if holder := volume.FindPeer(2); holder == nil || volume.ListSlots(holder) != seqset.Of(2) || !volume.ListCopies(holder).IsEmpty() || len(volume.Holders) != 2 {
 		t.Fatalf("the holders are %+v; expected peer 4, and peer 2 with the one spare slot of generation 2", volume.Holders)
 	}
+	// The offline peer had a copy of the found generation too.
+	requireSuccess(t, s.execute(&catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{{VolumeId: lostVolumeID, PeerId: 2, Listed: []byte(seqset.Of(2))}}}).Err)
+	volume = s.GetVolume(lostVolumeID)
+	if holder := volume.FindPeer(2); volume.ListCopies(holder) != seqset.Of(2) || !holder.Unremoved.IsEmpty() {
+		t.Fatalf("the holder is %+v; expected a copy of generation 2, and no order to remove it", holder)
+	}
 }
 
 // The holders of an upload that was pending at the rollback get no order, so nothing would remove their copies.
