@@ -610,8 +610,12 @@ type RecoverVolumeRequest struct {
 	// The leader sets these two fields, as in holdfast.catalog.BeginUpload. They need catalog version 3.
 	OfflinePeerIds []uint64 `protobuf:"fixed64,11,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
 	TargetCount    uint32   `protobuf:"varint,12,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The peers that list a tombstone which covers each of removed_files, and those that list a covered copy of each.
+	// Earlier releases of the command omit them. They need catalog version 3.
+	TombstonePeerIds   []uint64 `protobuf:"fixed64,13,rep,packed,name=tombstone_peer_ids,json=tombstonePeerIds,proto3" json:"tombstone_peer_ids,omitempty"`
+	CoveredCopyPeerIds []uint64 `protobuf:"fixed64,14,rep,packed,name=covered_copy_peer_ids,json=coveredCopyPeerIds,proto3" json:"covered_copy_peer_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -726,6 +730,20 @@ func (x *RecoverVolumeRequest) GetTargetCount() uint32 {
 		return x.TargetCount
 	}
 	return 0
+}
+
+func (x *RecoverVolumeRequest) GetTombstonePeerIds() []uint64 {
+	if x != nil {
+		return x.TombstonePeerIds
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetCoveredCopyPeerIds() []uint64 {
+	if x != nil {
+		return x.CoveredCopyPeerIds
+	}
+	return nil
 }
 
 // MarkSummary has values of wire.Mark.Acknowledgement.
@@ -1931,7 +1949,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xf8\x06\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xd9\a\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1945,7 +1963,9 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\rmarked_copies\x18\n" +
 	" \x03(\v2\x18.holdfast.wire.FileEntryR\fmarkedCopies\x12(\n" +
 	"\x10offline_peer_ids\x18\v \x03(\x06R\x0eofflinePeerIds\x12!\n" +
-	"\ftarget_count\x18\f \x01(\rR\vtargetCount\x1aO\n" +
+	"\ftarget_count\x18\f \x01(\rR\vtargetCount\x12,\n" +
+	"\x12tombstone_peer_ids\x18\r \x03(\x06R\x10tombstonePeerIds\x121\n" +
+	"\x15covered_copy_peer_ids\x18\x0e \x03(\x06R\x12coveredCopyPeerIds\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
