@@ -26,11 +26,17 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	unknown, live := volume.Unknown, volume.Live
 	t.adoptMarks(volume, command)
 	for _, entry := range command.RemovedFiles {
-		if t.deleteInheritedFile(volume, entry, command) {
+		file := t.readCoveredFile(volume, entry)
+		isDisputed := file != nil && isDeleteDisputed(volume, file.Generation, command)
+		if !isDisputed && t.deleteInheritedFile(volume, entry, command) {
 			outcome.DeletedCount++
-		} else if file := t.readCoveredFile(volume, entry); file != nil {
+		} else if file != nil {
 			outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: entry.FileId, Generation: file.Generation, SealedSize: file.SealedSize})
 			t.addPendingMark(file)
+		}
+		if isDisputed {
+			// An order to remove entry's generation would cover the file's.
+			continue
 		}
 		t.killRestoredUpload(volume, entry)
 		t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))

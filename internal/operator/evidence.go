@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -22,12 +23,14 @@ func (c claim) makeEntry() *wire.FileEntry {
 	return &wire.FileEntry{FileId: c.fileID[:], Generation: c.generation, SealedSize: c.sealedSize}
 }
 
+type peerEntry struct{ peerID, generation uint64 }
+
 // evidence is what the peers list for one volume. Their claims are not verified.
 type evidence struct {
 	// witnesses maps each claim to the peers that make it.
 	witnesses map[claim][]uint64
-	// tombstones has, for each file, the generation of each peer's tombstone.
-	tombstones map[crypt.FileID][]uint64
+	// tombstones and copies have, for each file, each peer's entry.
+	tombstones, copies map[crypt.FileID][]peerEntry
 	// marks has, for each generation, each peer's mark.
 	marks map[uint64][]wire.Mark
 	// digests has the SHA-256 of each generation that passed verification.
@@ -36,7 +39,8 @@ type evidence struct {
 
 func newEvidence() *evidence {
 	return &evidence{
-		witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]uint64{}, marks: map[uint64][]wire.Mark{}, digests: map[uint64][]byte{},
+		witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]peerEntry{}, copies: map[crypt.FileID][]peerEntry{},
+		marks: map[uint64][]wire.Mark{}, digests: map[uint64][]byte{},
 	}
 }
 
@@ -54,19 +58,49 @@ func (e *evidence) addListing(peerID uint64, claims []claim) {
 		}
 		e.witnesses[c] = append(e.witnesses[c], peerID)
 		if c.sealedSize == 0 {
-			e.tombstones[c.fileID] = append(e.tombstones[c.fileID], c.generation)
+			e.tombstones[c.fileID] = append(e.tombstones[c.fileID], peerEntry{peerID, c.generation})
+		} else {
+			e.copies[c.fileID] = append(e.copies[c.fileID], peerEntry{peerID, c.generation})
 		}
 	}
 }
 
-// countTombstones returns the number of peers that have removed a claim's generation.
-func (e *evidence) countTombstones(c claim) (count int) {
-	for _, generation := range e.tombstones[c.fileID] {
-		if generation >= c.generation {
-			count++
+// listTombstonePeers returns the peers that have removed a claim's generation.
+func (e *evidence) listTombstonePeers(c claim) (peerIDs []uint64) {
+	for _, tombstone := range e.tombstones[c.fileID] {
+		if tombstone.generation >= c.generation {
+			peerIDs = append(peerIDs, tombstone.peerID)
 		}
 	}
-	return count
+	return peerIDs
+}
+
+// removalGroup is removed claims for which the same peers list a tombstone, and the same peers a covered copy.
+type removalGroup struct {
+	claims                        []claim
+	tombstonePeerIDs, copyPeerIDs []uint64
+}
+
+// groupRemovals puts the strongest evidence first, so that no file is reported as kept and then deleted.
+func (e *evidence) groupRemovals(removed []claim) (groups []*removalGroup) {
+	groupsByPeers := map[string]*removalGroup{}
+	for _, c := range removed {
+		group := &removalGroup{tombstonePeerIDs: e.listTombstonePeers(c)}
+		for _, entry := range e.copies[c.fileID] {
+			if entry.generation <= c.generation {
+				group.copyPeerIDs = append(group.copyPeerIDs, entry.peerID)
+			}
+		}
+		key := fmt.Sprint(group.tombstonePeerIDs, group.copyPeerIDs)
+		if groupsByPeers[key] == nil {
+			groupsByPeers[key], groups = group, append(groups, group)
+		}
+		groupsByPeers[key].claims = append(groupsByPeers[key].claims, c)
+	}
+	slices.SortStableFunc(groups, func(left, right *removalGroup) int {
+		return cmp.Or(cmp.Compare(len(right.tombstonePeerIDs), len(left.tombstonePeerIDs)), cmp.Compare(len(left.copyPeerIDs), len(right.copyPeerIDs)))
+	})
+	return groups
 }
 
 // summarizeMarks believes one peer about an acknowledgement, which only keeps a file, but not about a delete.
@@ -128,7 +162,7 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
 		// The catalog compares the marks of an inherited generation with its own record.
-		case e.countTombstones(c) >= wire.MinWitnesses && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
+		case len(e.listTombstonePeers(c)) >= wire.MinWitnesses && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
 			// One peer must not attach a deleted file to the generation of another.
 			tombstone := claim{generation: c.generation, fileID: c.fileID}
 			if c != tombstone {

@@ -60,7 +60,7 @@ type RecoveryReport struct {
 	RecoveredFiles int64 `json:"recovered_files"`
 	// DeletedFiles were in the catalog, and the peers' tombstones show that they were deleted in the lost history.
 	DeletedFiles int64 `json:"deleted_files"`
-	// KeptFiles have such tombstones too, but may have been acknowledged again after the delete.
+	// KeptFiles have such tombstones too, but their holders do not confirm the delete, or an acknowledgement may have followed it.
 	KeptFiles int64 `json:"kept_files"`
 	// MergedFiles had copies under two generations, of which one was removed.
 	MergedFiles int64 `json:"merged_files"`
@@ -318,9 +318,12 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		r.recordKeptFiles(ctx, volumeID, response.KeptFiles, listed)
 		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
 	}
-	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
-		if _, err := commit(batch, &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch)}); err != nil {
-			return report, err
+	for _, group := range listed.groupRemovals(result.removed) {
+		for batch := range slices.Chunk(group.claims, maxCommandFiles) {
+			request := &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch), TombstonePeerIds: group.tombstonePeerIDs, CoveredCopyPeerIds: group.copyPeerIDs}
+			if _, err := commit(batch, request); err != nil {
+				return report, err
+			}
 		}
 	}
 	r.removeSupersededCopies(ctx, volumeID, result.superseded, listed)
