@@ -4,11 +4,11 @@
 
 | Case | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| All holders of a forgotten file were expired. | A recovery awaited only unexpired peers. | It awaits expired ones too while three or more peers are uninventoried, since they could be all the holders of a file. `--ignore-expired-peers` ends that. | `TestForgottenFileOfExpiredHoldersIsNotAbsent` |
+| All holders of a forgotten file were expired. | A recovery awaited only unexpired peers. | It awaits expired ones too, [even one](bug-last-copy-on-expired-peer.md). `--ignore-expired-peers` ends that. | `TestForgottenFileOfExpiredHoldersIsNotAbsent` |
 | One holder returned after the recovery had ended, and `recover` verified its copy. | The copy was noted only during a recovery. | It is noted after any rollback. | `TestUnconfirmedCopyIsRecordedAfterRecoveryHasEnded` |
 | The offline holders had joined after the backup. | Only the roster's peers were awaited. | `recover` records every peer that a gateway has seen, and those that the roster lacks count as expired. | `TestRecoveryAwaitsHoldersThatOnlyGatewaysKnow` |
 
-**Cost.** An archive with three volunteers who never return answers 503 for absent hashes, and `fsck` exits with 8, until the operator passes the flag.
+**Cost.** An archive with a volunteer who never returns answers 503 for absent hashes, and `fsck` exits with 8, until the operator passes the flag.
 
 **Limit.** If the gateways' disks are lost too, nothing records that such a peer exists. Every reachable machine is then in the same state as if those peers had never joined and the file had never been uploaded,
 and in that history 404 is the right answer. So no fix exists, except to answer 503 for every absent hash for ever. The file answers 404 until one holder returns and `recover` runs again.

@@ -91,13 +91,10 @@ func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
 }
 
 // countAwaitedPeers returns the number of peers that may have a forgotten file, and are neither recorded as inventoried
-// nor in peerIDs. Expired peers can return too, but are awaited only if they could be all the holders of a file.
+// nor in peerIDs. Expired peers count too, because even one can return with the last copy of a file.
 func (l *Leader) countAwaitedPeers(peerIDs []uint64) (int64, error) {
 	count, expiredPeerIDs, err := l.findUninventoriedPeers(peerIDs)
-	if total := count + int64(len(expiredPeerIDs)); total >= wire.AcknowledgementGroups {
-		count = total
-	}
-	return count, err
+	return count + int64(len(expiredPeerIDs)), err
 }
 
 func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64, expiredPeerIDs []uint64, err error) {

@@ -32,18 +32,18 @@ func (v *verifier) countLiveCopies(f *fileHistory, o *Operation) (copyCount int)
 	return copyCount
 }
 
-// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file that may have only one or two
-// holders, which may be expired. A recovery waits for any three peers.
+// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file that may have no copy, and
+// whose possible holders may be expired.
 func (v *verifier) mayBeOnlyOnExpiredPeers(f *fileHistory, o *Operation) bool {
 	followsRecover := slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
 		return r.RecoverStart <= o.End && o.Start <= r.RecoverEnd && slices.ContainsFunc(f.putRequests, r.mayForget) && !f.mustExist(r.Snapshot, r.End)
 	})
-	if !followsRecover || v.countLiveCopies(f, o) >= requiredGroupCount || slices.ContainsFunc(f.spans, func(s *span) bool {
+	if !followsRecover || v.countLiveCopies(f, o) > 0 || slices.ContainsFunc(f.spans, func(s *span) bool {
 		return s.isPossible(o.Start, o.End) && !v.mayBeAbsent(s.peer, o.Start, o.End)
 	}) {
 		return false
 	}
-	v.report.Paths["404s after recover for forgotten files on one or two peers that may be expired"]++
+	v.report.Paths["404s after recover for forgotten files that may have no copy"]++
 	return true
 }
 

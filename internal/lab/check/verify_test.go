@@ -320,7 +320,7 @@ func TestRules(t *testing.T) {
 		"ForgottenNameIsAbsentAfterRecover":  {"", func(s *script) { readNameAfterRollback(s, 5, 60, "") }},
 		"NameRevertsToBackup":                {"", func(s *script) { readNameAfterRollback(s, 18, 60, "second") }},
 		"NameRevertsBeyondBackup":            {RuleNameOrder, func(s *script) { readNameAfterRollback(s, 18, 60, "first") }},
-		"ForgottenFileOnTwoExpiredPeersIsDenied": {"", func(s *script) {
+		"ForgottenFileOnTwoExpiredPeersIsDenied": {RuleNotFound, func(s *script) {
 			denyAfterRecover(s, 5, "p0", "p1")
 			s.addFault(faultEmptyDisk, 20, 22, "p2")
 			s.setCopies(10, 21, "p2")
