@@ -63,3 +63,55 @@ These changes had no second reader.
 
 Twenty seeds (8000 to 8007, 8010 to 8013, 8020 to 8023 and 8040 to 8043; 6.4 million requests, at least 23 rollbacks) had no violation of these rules or any other. Eight of them ran with a narrowed exemption
 for refusals after a rollback, which no read used. One full run of the planted bugs found all 30.
+
+## A later reading
+
+Another model, which wrote none of them, read every change since `32061f1` to a test, mock or checker rule that existed then.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `e2e/recovery` `TestUploadOfUnconfirmedCopyIsReadableInImmediateOutage` | An ordinary test, which repeated its read | **Weaker: it passed without its fix**, because its upload now replaces the generation. A second case keeps the generation, and the first read at each of three gateways must succeed. That case failed 4 of 4 runs without the fix. |
+| `e2e/recovery` `TestRestoreOfDeleteKeepsLaterAcknowledgement` | The holders with tombstones are stopped during the upload. | **It had lost its former schedule.** That is a third case again, and passes. |
+| `e2e/slowlinks` `TestLongUploadKeepsItsClientWaiting` | Removed when interim responses came to start after 50 s | **Weaker, and not restored.** Unit tests cover which requests get them, but none shows that an upload starts them. |
+| `e2e/recovery` `TestMovedCopyOutlastsSecondRestore` | It waits for the destination's mark, and requires a read. | Stricter in its result. `TestUnmarkedCopyDoesNotReplaceMarkedOne` covers the time before the mark. |
+| `e2e` `TestReturningExpiredHolderIsDroppedOnlyOverLimit` | Any one reachable copy may go. | The old test was wrong: the design keeps the best three. The catalog and the disks must now agree too. |
+| `e2e` test of stored clusters | It lists a restored catalog as incomplete, and again after `recover`. | As strict. Its listing no longer followed a wait for the catalog, and does again. |
+| `e2e` `TestRevokedInvitationKeepsItsPeersUntilConfirmedExpulsion`; `e2e/rollback` `TestDiskFromBeforeRestoreIsRefused`; `consensus` `MistakenAddressAtUpgrade`; `catalog` `TestTombstonesDoNotDeleteFileAcknowledgedAfterRollback`; `presence` `TestViewMatchesModel`; `peer` `TestDirectoryWithCopiesKeepsItsPeerID` | A set-up, a model or an assertion relied on a bug. | As strict |
+| `gateway` `TestSlowPeersDelayOtherWritesBriefly`; two `pack` tests that count syncs | One more round trip; two syncs for each commit | The bounds rose by exactly the fixes' costs. |
+| Four `pack` tests of an old or absent index copy | They create that state explicitly. | As strict |
+| `shardleader` `TestAcknowledgementFailsUntilHoldersStoreMark` | A new name needs a mark only after a rollback, before the confirmation or during a retention. | The rule is looser, and the test is as exact. |
+| `catalog` `TestTermWithTagOfLostTermRepeatsNoGeneration` | The new term begins a minute later. | Narrower. The burst of volumes is an expected failure, and no test has a term that begins at the same time. |
+| `lab/check` exemptions for `read-errors` and `full-peer` | A copy may be evicted, or arrive late. | Each applies only with its new fault. An eviction must still keep three groups or free a needed slot, and the copy limit still applies. |
+| Other changes of `lab/check`, other former expected failures, skips that now fail in CI | | As strict or stricter |
+
+Two scripts that reproduce bugs were corrected, and were only read. That of partly damaged copies is stricter: it checks that both copies are still damaged. That of the early sweep accepts 503
+in its set-up, which then no longer proves that the old disks have the reference. Its final check is unchanged.
+
+### Tests without their fixes
+
+The reader disabled 48 parts of the fixes, one at a time. The tests noticed 40, three of them only by not ending. These eight had no test that failed, and have one now:
+
+| Disabled | Test |
+| --- | --- |
+| The revocation of tombstones before an upload's answer | The first row above |
+| The refusal of a client that is silent for over 9 s | `TestChangeOfLongSilentClientKeepsLaterUpload` |
+| The probe before a move | `TestChangeOfSilentClientKeepsLaterUpload/move` |
+| The check of a version at the commit; the discarding of a refused body | `TestOverwriteKeepsUploadThatOvertookItsBody` |
+| The longer timeout of a request with a body | `TestUploadToSlowPeersIsNotRepeated` |
+| No interim response for another client; none for an altered request | `TestInterimResponsesGoOnlyToUnalteredRequestsOfBotocore` |
+
+Apart from the first, the fixes of rollbacks, witnesses, consensus and repair were not among the 48.
+
+### Tests that failed on a loaded machine
+
+Most runs had two or four cores of an overloaded machine.
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| The tests of silent clients | 6 of 60 runs | The answers show that a gateway took the request before its `SIGSTOP` took effect. | They wait until every thread has stopped. None of 90 runs failed then. |
+| `TestForgottenFileOfExpiredHoldersIsNotAbsent` | 1 of 182 | Another peer had a copy, probably from a repair between the kills of two holders. | It and three similar tests kill the coordinators first. |
+| The same | 1 of 182 | The 503 outlasted `--ignore-expired-peers`. The cause is not proven: a restored roster corrects its absences once, which may undo an expiry. | It repeats the command until that reports no awaited peer, and then requires the 404. |
+| `TestOperatorCommandRefusesDiskFromBeforeRestore` | 1 of 10 | Probably the product: a coordinator that has just started can name no gateway. `TestUpdateAsksGatewaysOfLeadersDirectory` shows that bug. | None. It passed 60 runs with that bug fixed. |
+
+Three more risks were found by reading. The client's tests of stuck requests had probe timeouts of 20 and 50 ms, and now use a fake clock. The test of held requests repeats a change that got 503 before
+its request was held. The test of a last name requires its 20 immediate 404s only after overwrites that took less than the documented 2 s. The reader's changes had no second reader.
