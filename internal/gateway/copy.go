@@ -131,9 +131,8 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		return err
 	}
 	refresher := &writeRefresher{writer: writer}
-	var hasBegun *atomic.Bool
+	progress := health.NewFileProgress(countParts(size))
 	if writer != nil && countParts(size) > 1 {
-		hasBegun = new(atomic.Bool)
 		refreshContext, cancel := context.WithCancel(ctx)
 		var refreshes sync.WaitGroup
 		refreshes.Go(func() { refresher.run(refreshContext) })
@@ -149,7 +148,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		var reservation *health.CopyReservation
 		if writer != nil {
 			var err error
-			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, source, length, hasBegun); err != nil {
+			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, source, length, progress); err != nil {
 				return err
 			}
 			defer reservation.Release()

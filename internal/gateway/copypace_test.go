@@ -50,6 +50,28 @@ func TestManySlowPeersDoNotDelayOtherCopies(t *testing.T) {
 	}
 }
 
+func TestSlowDestinationGetsPhotoBesideVideo(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const videoPartCount, partTime = 40, 8 * time.Second
+		c.peers[1].downlink.Store(wire.PartSize / 8)
+		video, photo := c.addFile(1, videoPartCount*partBytes, 1), c.addFile(2, 2*partBytes, 1)
+		var jobs sync.WaitGroup
+		jobs.Go(func() {
+			if !copyTestFiles(t.Context(), g, 1, 2, video) {
+				t.Error("the video was not copied")
+			}
+		})
+		time.Sleep(3 * partTime) // The clock is virtual.
+		ctx, cancel := context.WithTimeout(t.Context(), videoPartCount*partTime*3/4)
+		defer cancel()
+		if !copyTestFiles(ctx, g, 1, 2, photo) {
+			t.Error("the photo waited for the video")
+		}
+		jobs.Wait()
+		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
+	})
+}
+
 func TestSlowDestinationGetsNoRepeatedParts(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const fileCount, partCount = 12, 3

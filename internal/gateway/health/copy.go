@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -45,32 +46,56 @@ type CopyReservation struct {
 	expiry *time.Timer
 }
 
+// sizeClassCount covers the default limit of a file's size.
+const sizeClassCount = 16
+
+// FileProgress is shared by the parts of one file that is being copied.
+type FileProgress struct {
+	// sizeClass grows with the logarithm of the file's size.
+	sizeClass int
+	hasBegun  atomic.Bool
+}
+
+// NewFileProgress returns the progress of a file that has not begun.
+func NewFileProgress(partCount int64) *FileProgress {
+	return &FileProgress{sizeClass: min(bits.Len64(uint64(partCount)), sizeClassCount-1)}
+}
+
+// hasSmallerWaiter reports whether a part waits whose file is of a class below sizeClass.
+func (p *Peer) hasSmallerWaiter(sizeClass int) bool {
+	for class := range sizeClass {
+		if p.waiterCounts[class].Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // ReserveCopyBacklog waits until a part of length bytes may be read from source for the peer. The caller must call Release.
-// hasBegun is shared by the parts of a file, and nil if it has only one. A slow peer finishes such files before it begins
-// others, because each partial write that waits must be refreshed.
-func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64, hasBegun *atomic.Bool) (*CopyReservation, error) {
-	isContinuation := false
+// A slow peer gets smaller files first, and one file of each size class at a time, because each partial write that waits
+// must be refreshed.
+func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64, file *FileProgress) (*CopyReservation, error) {
+	continuationCount, isContinuation := &p.continuationCounts[file.sizeClass], false
+	p.waiterCounts[file.sizeClass].Add(1)
 	defer func() {
-		if isContinuation {
-			p.continuationCount.Add(-1)
+		if p.waiterCounts[file.sizeClass].Add(-1); isContinuation {
+			continuationCount.Add(-1)
 		}
 	}()
 	for {
-		if !isContinuation && hasBegun != nil && hasBegun.Load() {
+		if !isContinuation && file.hasBegun.Load() {
 			isContinuation = true
-			p.continuationCount.Add(1)
+			continuationCount.Add(1)
 		}
 		backlog, limit := p.copyBacklog.Load(), int64(copyBacklogBytes)
 		if !p.DestinationPace.isFast() {
 			limit = wire.PartSize / 2 // One part exceeds it.
 		}
-		if hasBegun != nil && !isContinuation && p.DestinationPace.IsSlow() && p.continuationCount.Load() > 0 {
+		if p.DestinationPace.IsSlow() && (p.hasSmallerWaiter(file.sizeClass) || !isContinuation && continuationCount.Load() > 0) {
 			limit = 0
 		}
 		if backlog < limit && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {
-			if hasBegun != nil {
-				hasBegun.Store(true)
-			}
+			file.hasBegun.Store(true)
 			timeout := copyReservationTimeout
 			if source.SourcePace.IsSlow() {
 				timeout = 0

@@ -115,8 +115,9 @@ type Peer struct {
 	copyWindow *semaphore.Weighted
 	// copyBacklog is the bytes of the reservations for background writes.
 	copyBacklog atomic.Int64
-	// continuationCount is the number of parts that wait for a reservation, and whose files have had one.
-	continuationCount atomic.Int64
+	// waiterCounts has, by size class, the number of parts that wait for a reservation, and continuationCounts of those
+	// among them whose files have had one.
+	waiterCounts, continuationCounts [sizeClassCount]atomic.Int32
 	// SourcePace and DestinationPace describe the peer's background reads and writes.
 	SourcePace, DestinationPace CopyPace
 	// slowUntil is nil unless the peer has been a slow source.
