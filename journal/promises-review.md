@@ -11,7 +11,7 @@ the code after the fixes. It read them, and ran no test. *Decided* means that tw
 | Players' ranges were shortened. | [Fixed](bug-shortened-range-truncates.md): only for clients that ask for the rest |
 | After a rollback, newer files got 503 until `recover`. | [Fixed](bug-forgotten-copy-unreadable.md) |
 | A large response can be aborted. | [Fixed](bug-aborted-response.md) for a deleted cache; a known issue for a damaged one |
-| A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk. Open with an empty one, which has no credential to check. |
+| A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk and most of its peers, and a known issue with fewer. Open with an empty disk, which has no credential to check. |
 | Churn groups rest on declarations. | [Fixed](bug-one-computer-three-groups.md) for one computer and invitation, and a known issue for several invitations. Open for false declarations of separate computers, until an outage corrects them. |
 | An acknowledged file answers 404 after a rollback. | [Fixed](bug-absent-after-recover.md), apart from two known issues. That [includes](bug-last-copy-on-expired-peer.md) a file on one or two expired peers. |
 | `recover` deletes on two peers' tombstones. | [Fixed](bug-recover-deletes-acknowledged-file.md) for honest peers. Open for two that lie, because a tombstone has no MAC. |
@@ -43,7 +43,7 @@ the code after the fixes. It read them, and ran no test. *Decided* means that tw
 | When a file is over the copy limit | Until a returning holder is reconciled, while its copy is the only reachable one, and from a rollback until `recover` |
 | When a copy is evicted | When the slots exceed the limit, or at the limit to replace a useless copy or to give an upload three groups |
 | Copies of a file at `floor` | After the initial ones, only for a repeated upload or a release |
-| Whether a delete is final | A rollback undoes it until `recover` finds two tombstones. |
+| Whether a delete is final | A rollback undoes it until `recover` finds enough tombstones. |
 | Whether a file ends with its last name | Unless it was uploaded by hash or precedes a rollback. A retention postpones it. |
 | What a peer learns | The file ID and the exact size |
 | Whether reads use the root group | They use a cached directory, which is confirmed once after each start. |
