@@ -14,7 +14,7 @@ the code after the fixes. It read them, and ran no test. *Decided* means that tw
 | A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk and most of its peers, and a known issue with fewer. Open with an empty disk, which has no credential to check. |
 | Churn groups rest on declarations. | [Fixed](bug-one-computer-three-groups.md) for one computer and invitation, and a known issue for several invitations. Open for false declarations of separate computers, until an outage corrects them. |
 | An acknowledged file answers 404 after a rollback. | [Fixed](bug-absent-after-recover.md), apart from two known issues. That [includes](bug-last-copy-on-expired-peer.md) a file on one or two expired peers. |
-| `recover` deletes on two peers' tombstones. | [Fixed](bug-recover-deletes-acknowledged-file.md) for honest peers. Open for two that lie, because a tombstone has no MAC. |
+| `recover` deletes on two peers' tombstones. | [Fixed](bug-recover-deletes-acknowledged-file.md) for honest peers, and [in part](bug-forged-tombstones.md) for two that lie. The rest is a known issue. |
 | Reads by name need a majority of the coordinators. | Decided: without one, reads by hash continue. A planned restart with one down is [fixed](bug-restart-with-one-coordinator-down.md), and a crash is a known issue. |
 | Readable files are refused in an overload. | Decided: a 503 is the explicit error, but only while the resource that it names is saturated. |
 | A file that lost a churn group is not repaired at `floor`. | Decided: the rule against needless copies applies. |
