@@ -10,6 +10,4 @@
 
 **Test.** `TestCoordinatorWithoutGatewaysLeadsNoGroup` in `internal/coordinator`.
 
-**What remains.** Only a leader serves a shard, so if every voter is cut off from some gateway, one of those answers 503 for it (`TestGatewaysReachLeaderWhileEachLacksOneVoter`); a fix needs coordinators that forward calls.
-A fault that only stops gateways from dialing a coordinator is not noticed, as another model tester showed with a one-way firewall (`TestGatewayReachesLeaderThatItCannotDial`). The count has only the coordinator's own watches.
-Gateways could report their failed calls in the responses to those; that was not tried.
+**Later bugs.** The count missed [a one-way fault, and a cut at every voter](bug-leader-that-gateways-cannot-dial.md), and was [wrong after a restart](bug-restarted-coordinator-takes-all-shards.md).

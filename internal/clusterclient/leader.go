@@ -31,7 +31,7 @@ type group struct {
 
 // GetLeader returns a caller for a group's leader. A call follows redirects and tries the other members until ctx
 // ends, or until no voter is reachable; it then returns CodeUnavailable. A member's response other than
-// CodeNotLeader is final.
+// CodeNotLeader is final. A member that redirects to a leader without a connection is asked to forward the call.
 func (c *Client) GetLeader(groupID uint32) link.Caller { return c.getGroup(groupID) }
 
 // GetLeaderAddress returns the address of a group's presumed leader, or "" while no member has answered.
@@ -97,7 +97,19 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 	if voters := g.listVoters(); len(voters) == 0 {
 		return link.Response{}, link.Errorf(link.CodeInvalid, "group %d has no known members", g.id)
 	}
-	attempt := func(m *member) result { return g.callAsWitness(ctx, m, request) }
+	// disconnected has the addresses of the members whose latest attempt had no connection, or lost it.
+	disconnected := map[string]bool{}
+	attempt := func(m *member) result {
+		r := g.callAsWitness(request, func(sent link.Request) result { return g.callWithHedge(ctx, m, sent) })
+		disconnected[m.address] = link.IsTransportError(r.err)
+		if leaderAddress := link.GetRedirect(r.err); !r.isFinal() && disconnected[leaderAddress] {
+			forwarded := g.callAsWitness(request, func(sent link.Request) result { return g.callThroughFollower(ctx, m, leaderAddress, sent) })
+			if forwarded.isFinal() {
+				return forwarded
+			}
+		}
+		return r
+	}
 	unreachableRounds := 0
 	for round := 0; ; round++ {
 		last, isReachable := g.runRound(ctx, round, attempt)

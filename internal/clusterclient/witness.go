@@ -1,7 +1,6 @@
 package clusterclient
 
 import (
-	"context"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -11,12 +10,12 @@ import (
 // readMethodIDs acknowledge no change, so their responses do not wait for the disk.
 var readMethodIDs = []uint16{wire.Lookup.ID, wire.GetNames.ID, wire.ScanNames.ID, wire.WatchDeletes.ID, wire.WatchNames.ID}
 
-// callAsWitness is callWithHedge that, from a gateway to a shard, also reports the gateway's epoch and its position of
+// callAsWitness passes request to call. From a gateway to a shard, it also reports the gateway's epoch and its position of
 // the shard, and records the position in the response.
-func (g *group) callAsWitness(ctx context.Context, primary *member, request link.Request) result {
+func (g *group) callAsWitness(request link.Request, call func(link.Request) result) result {
 	store := g.client.options.Positions
 	if store == nil || g.id == wire.RootGroup {
-		return g.callWithHedge(ctx, primary, request)
+		return call(request)
 	}
 	shard := wire.GetGroupShard(g.id)
 	sent := &wire.WitnessReport{
@@ -27,7 +26,7 @@ func (g *group) callAsWitness(ctx context.Context, primary *member, request link
 	if request.Header, err = wire.AppendWitnessReport(request.Header, sent); err != nil {
 		return result{err: link.Errorf(link.CodeInvalid, "encode the report of gateway %q: %w", sent.GatewayAddress, err)}
 	}
-	r := g.callWithHedge(ctx, primary, request)
+	r := call(request)
 	if r.err != nil {
 		return r
 	}

@@ -51,6 +51,8 @@ type coordinator struct {
 	config Config
 	pool   *link.Pool
 	host   *consensus.Host
+	// forwardingPool is separate from pool, so that forwarded calls do not count against the limits of Raft's connections.
+	forwardingPool *link.Pool
 	// opened is closed once host is set. Groups can start leading before Open returns.
 	opened       chan struct{}
 	view         *presence.View
@@ -65,7 +67,7 @@ type coordinator struct {
 	fillSemaphore *semaphore.Weighted
 	// confirmedReplicas maps a group's ID to a confirmedReplica, once this process has had a confirmed history of it.
 	confirmedReplicas sync.Map
-	// unreachedGatewayCount is the value of wire.CoordinatorStatus.
+	// unreachedGatewayCount is the greatest recent number of lost gateways, for wire.CoordinatorStatus.
 	unreachedGatewayCount atomic.Uint32
 
 	mutex sync.RWMutex
@@ -104,6 +106,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()
+	c.forwardingPool = link.NewPool(authority.NewClientTLS())
+	defer c.forwardingPool.Close()
 	c.view = presence.NewView(c.pool, func(peerID uint64) { c.changedPeers.Put(peerID, struct{}{}) })
 	defer c.view.Close()
 	mux := link.NewMux()
@@ -111,6 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.registerShardMethods(mux)
 	c.registerOperatorMethods(mux)
 	c.registerMonitorMethods(mux)
+	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
 		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead, GetEpoch: getEpoch,

@@ -24,11 +24,16 @@ import (
 
 // startMockGateway returns the address of a gateway that accepts only the first connections.
 func (c *testCluster) startMockGateway(maxConnections int64) string {
+	return c.serveWatches(maxConnections, func(ctx context.Context) { syncutil.Sleep(ctx, 50*time.Millisecond) })
+}
+
+// serveWatches is startMockGateway whose watches respond once waitForChange returns.
+func (c *testCluster) serveWatches(maxConnections int64, waitForChange func(context.Context)) string {
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	testutil.RequireNoError(c.t, err)
 	mux, stopped := link.NewMux(), make(chan struct{})
 	wire.WatchPresence.Handle(mux, func(ctx context.Context, _ *wire.WatchPresenceRequest) (*wire.WatchPresenceResponse, error) {
-		syncutil.Sleep(ctx, 50*time.Millisecond)
+		waitForChange(ctx)
 		return &wire.WatchPresenceResponse{Incarnation: 1, Snapshot: true, Settled: true}, nil
 	})
 	var connectionCount atomic.Int64
@@ -71,7 +76,11 @@ func startThreeCoordinators(t *testing.T) (*testCluster, *wire.Directory) {
 }
 
 func (c *testCluster) registerMockGateway(coordinators []string, maxConnections int64) {
-	request := &wire.UpdateDirectoryRequest{AddGateway: c.startMockGateway(maxConnections)}
+	c.registerGateway(coordinators, c.startMockGateway(maxConnections))
+}
+
+func (c *testCluster) registerGateway(coordinators []string, gatewayAddress string) {
+	request := &wire.UpdateDirectoryRequest{AddGateway: gatewayAddress}
 	testutil.WaitUntil(c.t, "the gateway is registered", func() bool {
 		return slices.ContainsFunc(coordinators, func(address string) bool {
 			_, err := wire.UpdateDirectory.Call(c.t.Context(), c.pool.Get(address), request)
@@ -104,6 +113,25 @@ func testCutOffCoordinator(t *testing.T, connectionLimits []int64) {
 	})
 }
 
+func TestGatewayIsUnreachedUntilItsFirstResponse(t *testing.T) {
+	t.Parallel()
+	c, directory := startThreeCoordinators(t)
+	var hasWatchEnded atomic.Bool
+	c.registerGateway(directory.CoordinatorAddresses, c.serveWatches(math.MaxInt64, func(ctx context.Context) {
+		<-ctx.Done()
+		hasWatchEnded.Store(true)
+	}))
+	for _, address := range directory.CoordinatorAddresses {
+		testutil.WaitUntil(t, "the coordinator reports the gateway as unreached", func() bool {
+			status, _ := wire.GetCoordinatorStatus.Call(t.Context(), c.pool.Get(address), &wire.Empty{})
+			return status.GetUnreachedGatewayCount() == 1
+		})
+	}
+	if hasWatchEnded.Load() {
+		t.Fatal("a gateway that never responded counted as reached until its first watch timed out")
+	}
+}
+
 // newCutOffClient returns a gateway's client of the coordinators, whose dials of blockedAddress fail.
 func (c *testCluster) newCutOffClient(coordinators []string, blockedAddress string) *clusterclient.Client {
 	pool := link.NewPool(identity.NewAuthority(c.configs[0].Cluster.Key).NewClientTLS())
@@ -132,7 +160,6 @@ func (c *testCluster) findUnreachedLeader(clients ...*clusterclient.Client) erro
 	return calls.Wait()
 }
 
-// An election on a loaded machine can move the leadership for a moment, so the symptoms of these two tests are intermittent.
 func TestGatewayReachesLeaderThatItCannotDial(t *testing.T) {
 	t.Parallel()
 	c, directory := startThreeCoordinators(t)
@@ -143,7 +170,7 @@ func TestGatewayReachesLeaderThatItCannotDial(t *testing.T) {
 		return err == nil
 	})
 	testutil.RequireNoError(t, c.findUnreachedLeader(c.newCutOffClient(coordinators, "")))
-	testutil.ExpectIntermittentFailure(t, "a leader that reaches the gateways, which cannot dial it", c.findUnreachedLeader(c.newCutOffClient(coordinators, preferred)))
+	testutil.RequireNoError(t, c.findUnreachedLeader(c.newCutOffClient(coordinators, preferred)))
 }
 
 func TestGatewaysReachLeaderWhileEachLacksOneVoter(t *testing.T) {
@@ -156,5 +183,5 @@ func TestGatewaysReachLeaderWhileEachLacksOneVoter(t *testing.T) {
 		clients = append(clients, c.newCutOffClient(coordinators, address))
 	}
 	testutil.RequireNoError(t, c.findUnreachedLeader(c.newCutOffClient(coordinators, "")))
-	testutil.ExpectIntermittentFailure(t, "every voter is cut off from some gateway", c.findUnreachedLeader(clients...))
+	testutil.RequireNoError(t, c.findUnreachedLeader(clients...))
 }

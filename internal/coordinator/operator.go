@@ -129,7 +129,9 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Finish
 }
 
 func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
-	response := &wire.CoordinatorStatus{HasRoster: c.getRoster() != nil, UnreachedGatewayCount: new(c.unreachedGatewayCount.Load())}
+	response := &wire.CoordinatorStatus{HasRoster: c.getRoster() != nil}
+	// The samples omit a pending first watch, so that a restarted coordinator can lead as soon as its gateways respond.
+	response.UnreachedGatewayCount = new(max(c.unreachedGatewayCount.Load(), c.view.CountUnreachedGateways()))
 	for _, group := range c.host.ListGroups() {
 		status := group.GetStatus()
 		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{
