@@ -103,8 +103,9 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
 	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
+		isUrgent := !work.belowFloor.Union(work.reconstruction.files).IsEmpty()
 		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
-			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.evictUnusedSlots(ctx, volume, plan.unusedSlots))
+			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.evictUnusedSlots(ctx, volume, plan.unusedSlots, isUrgent))
 		}, nil)
 	}
 	if plan.canPurge {

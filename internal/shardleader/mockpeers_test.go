@@ -199,6 +199,8 @@ type mockNetwork struct {
 	onDrop func(peer *mockPeer, volumeID uint64)
 	// onRemove is called with the mutex held before files are removed. Its error fails the order.
 	onRemove func(peer *mockPeer) error
+	// onInventory is called with the mutex held after a peer has listed its volumes.
+	onInventory func(peer *mockPeer)
 	// onBatch is called with the mutex held when a gateway begins to copy files.
 	onBatch func(*wire.CopyFilesRequest)
 	// onCopy is called with the mutex held after a disk has gained a copy.
@@ -484,6 +486,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			if files := peer.listGenerations(volumeID); !files.IsEmpty() {
 				response.Volumes = append(response.Volumes, &wire.VolumeInventory{VolumeId: volumeID, Generations: []byte(files)})
 			}
+		}
+		if n.onInventory != nil {
+			n.onInventory(peer)
 		}
 		return response, nil
 	})

@@ -3,9 +3,11 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -44,8 +46,17 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 	return unused.Intersect(empty)
 }
 
-// evictUnusedSlots asks each holder first, so that a copy that is not on record is kept.
-func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots) (err error) {
+// lateWriteDelay lets a holder that has just resumed store the writes that waited beside its inventory.
+const lateWriteDelay = time.Second
+
+// evictUnusedSlots asks each holder first, so that a copy that is not on record is kept. Unless a repair waits, it asks twice.
+func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots, isUrgent bool) (err error) {
+	if len(slots) > 0 && !isUrgent {
+		for _, unused := range slots {
+			_ = l.takeInventory(ctx, unused.holder.PeerID, []uint64{volume.ID}) // The second inventory reports a failure.
+		}
+		syncutil.Sleep(ctx, lateWriteDelay)
+	}
 	for _, unused := range slots {
 		evictionErr := l.takeInventory(ctx, unused.holder.PeerID, []uint64{volume.ID})
 		if evictionErr == nil || errors.Is(evictionErr, errFalseInventory) {
