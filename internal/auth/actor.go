@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net/http"
 	"time"
@@ -12,7 +13,8 @@ import (
 // credential's limits for every endpoint, and attribute deletes.
 type Actor struct {
 	*Credential
-	// IdempotencyKey is the value that all attempts of the request share, or empty if the client sent none.
+	// IdempotencyKey is the value that all attempts of the request share. It is random if the client sent none, because
+	// the gateway too repeats a change whose result it has not received.
 	IdempotencyKey string
 	// ReplacedVersion lists the only versions that the request may destroy, or empty if it may destroy any.
 	ReplacedVersion string
@@ -26,7 +28,7 @@ type actorKey struct{}
 // NewActorContext returns ctx with the Actor of request.
 func NewActorContext(ctx context.Context, request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
-	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
+	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"), rand.Text())
 	return context.WithValue(ctx, actorKey{}, &Actor{
 		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})

@@ -27,11 +27,11 @@ const (
 	expiryMargin = commandLifetime / 10
 )
 
-// ComputeRequestKey returns the key of one change that a request makes, which subject identifies. It returns nil if the
-// client did not name its request, or if the catalog cannot record that yet.
+// ComputeRequestKey returns the key of one change that a request makes, which subject identifies. It returns nil for the
+// gateway's own work, and if the catalog cannot record that yet.
 func ComputeRequestKey(ctx context.Context, directory *wire.Directory, subject ...any) []byte {
 	actor := auth.GetActor(ctx)
-	if actor == nil || actor.IdempotencyKey == "" || !directory.HasCatalogVersion(wire.CatalogVersion3) {
+	if actor == nil || !directory.HasCatalogVersion(wire.CatalogVersion3) {
 		return nil
 	}
 	digest := sha256.New()
