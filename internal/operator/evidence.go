@@ -82,12 +82,13 @@ type removalGroup struct {
 }
 
 // groupRemovals puts the strongest evidence first, so that no file is reported as kept and then deleted.
-func (e *evidence) groupRemovals(removed []claim) (groups []*removalGroup) {
+// Only a copy of an inherited generation disputes its delete, since only deleted content gets a later one.
+func (e *evidence) groupRemovals(removed []claim, inherited seqset.Set) (groups []*removalGroup) {
 	groupsByPeers := map[string]*removalGroup{}
 	for _, c := range removed {
 		group := &removalGroup{tombstonePeerIDs: e.listTombstonePeers(c)}
 		for _, entry := range e.copies[c.fileID] {
-			if entry.generation <= c.generation {
+			if entry.generation <= c.generation && inherited.Contains(entry.generation) {
 				group.copyPeerIDs = append(group.copyPeerIDs, entry.peerID)
 			}
 		}

@@ -318,7 +318,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		r.recordKeptFiles(ctx, volumeID, response.KeptFiles, listed)
 		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
 	}
-	for _, group := range listed.groupRemovals(result.removed) {
+	for _, group := range listed.groupRemovals(result.removed, seqset.Set(state.Inherited)) {
 		for batch := range slices.Chunk(group.claims, maxCommandFiles) {
 			request := &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch), TombstonePeerIds: group.tombstonePeerIDs, CoveredCopyPeerIds: group.copyPeerIDs}
 			if _, err := commit(batch, request); err != nil {

@@ -1,0 +1,33 @@
+//go:build unix
+
+package recovery
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+)
+
+// Most holders have a copy, but none of the generation that the backup has.
+func TestCopiesOfLaterGenerationDoNotDisputeDelete(t *testing.T) {
+	c := startCluster(t, nil)
+	// Another file keeps the volume in use.
+	c.uploadToAll(clustertest.MakeContent(999))
+	content := clustertest.MakeContent(1000)
+	file, _ := c.uploadToAll(content)
+	backupPath := c.takeBackup()
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	_, holders := c.uploadToAll(content)
+	offlineHolders := holders[2:]
+	c.ApplyToNodes(c.KillNode, offlineHolders...)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, len(offlineHolders))
+	c.restoreBackup(backupPath, offlineHolders...)
+	if report := c.runRecoverWithAnyExitCode(); report.DeletedFiles != 1 || report.KeptFiles != 0 {
+		t.Fatalf("recover reported %+v; expected one deleted file", report)
+	}
+	c.WaitForDiskCopies(file, 0)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+}
