@@ -77,6 +77,8 @@ type Config struct {
 	TombstonePath string
 	// GetWitnessedTombstone, if not nil, returns the latest result of GetLastTombstone that the peers have on record, or nil.
 	GetWitnessedTombstone func() *wire.Tombstone
+	// IsRemovalWitnessed, if not nil, reports whether the peers have a later directory that lacks this gateway.
+	IsRemovalWitnessed func() bool
 	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.
 	SpoolDirectory string
 	// CacheDirectory holds the disk cache and large responses. It is on the same disk as SpoolDirectory.

@@ -58,6 +58,7 @@ type Gateway struct {
 	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
 	hasAskedForTombstones chan struct{}
 	getWitnessedTombstone func() *wire.Tombstone
+	isRemovalWitnessed    func() bool
 
 	cache     *locationCache
 	reader    *read.Reader
@@ -100,6 +101,7 @@ func New(config Config) (*Gateway, error) {
 		address:                config.Address,
 		getGateway:             config.GetGateway,
 		getWitnessedTombstone:  config.GetWitnessedTombstone,
+		isRemovalWitnessed:     config.IsRemovalWitnessed,
 		logger:                 cmp.Or(config.Logger, slog.Default()),
 		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
 		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},

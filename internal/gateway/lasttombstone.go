@@ -5,11 +5,17 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// GetLastTombstone returns the last tombstone on the gateway's disk, or nil if there is none or a write is in progress.
-// A disk that has it has the earlier ones too.
+// GetLastTombstone returns the last tombstone on the gateway's disk, which is empty if there is none. A disk that has it
+// has the earlier ones too. The result is nil during a write, and until every shard is loaded, because the disk may be old.
 func (g *Gateway) GetLastTombstone() *wire.Tombstone {
 	l := g.tombstones
-	if !l.fileMutex.TryLock() {
+	l.mutex.RLock()
+	isLoaded, isEmpty := l.shardCount > 0 && len(l.loadReceipts) == int(l.shardCount), len(l.records) == 0
+	l.mutex.RUnlock()
+	if isLoaded && isEmpty {
+		return &wire.Tombstone{}
+	}
+	if !isLoaded || !l.fileMutex.TryLock() {
 		return nil
 	}
 	defer l.fileMutex.Unlock()
@@ -26,6 +32,9 @@ func (g *Gateway) GetLastTombstone() *wire.Tombstone {
 
 // HasTombstone reports whether the gateway's log covers a result of GetLastTombstone.
 func (g *Gateway) HasTombstone(tombstone *wire.Tombstone) bool {
+	if tombstone.GetGeneration() == 0 {
+		return true
+	}
 	id, err := crypt.ParseFileID(tombstone.FileId)
 	return err == nil && g.tombstones.getEntry(tombstoneKey{tombstone.Epoch, id, tombstone.VolumeId}).Generation >= tombstone.Generation
 }

@@ -208,7 +208,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution, error) {
 	g := s.gateway
 	// Deletes wait only for registered gateways.
-	if !slices.Contains(g.cluster.GetDirectory().GetGatewayAddresses(), g.address) {
+	if !slices.Contains(g.cluster.GetDirectory().GetGatewayAddresses(), g.address) || g.isRemovalWitnessed != nil && g.isRemovalWitnessed() {
 		return resolution{}, fmt.Errorf("%w: this gateway is not registered", ErrUnavailable)
 	}
 	select {

@@ -37,10 +37,19 @@ func (e peerEvidence) hasQuorum() bool {
 	return 2*e.recentRecordCount > e.recentCount
 }
 
+// showsRemoval reports whether a record that is later than directory lacks the gateway at address.
+func (e peerEvidence) showsRemoval(address string, directory *wire.Directory) bool {
+	return isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address)
+}
+
+func (d *daemon) isRemovalWitnessed() bool {
+	return !d.isDirectoryConfirmed() && d.revocations.getEvidence().showsRemoval(d.config.AdvertiseAddress, d.cluster.GetDirectory())
+}
+
 // permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
 func (e peerEvidence) permitsReads(address string, directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
 	// Deletes do not wait for a gateway that was removed.
-	if !slices.Contains(directory.GetGatewayAddresses(), address) || isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address) {
+	if !slices.Contains(directory.GetGatewayAddresses(), address) || e.showsRemoval(address, directory) {
 		return false
 	}
 	delay := absentPeerTimeout
