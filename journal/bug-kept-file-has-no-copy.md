@@ -11,3 +11,6 @@
 **Test.** `TestCopiesOfLaterGenerationDoNotDisputeDelete` in `internal/e2e/recovery`.
 
 **Cost.** Two forging holders can destroy the second generation, like any other that the restored catalog lacks.
+
+**Still open.** A delete that most holders missed is undone (`TestRecoverRepeatsDeleteThatMostHoldersMissed`). By the code, the symptom above also remains if fewer than two of the backup's holders
+have the second tombstone; that was not run.

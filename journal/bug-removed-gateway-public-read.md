@@ -11,3 +11,6 @@
 **Test.** `TestRemovedGatewayEndsPublicReads` in `internal/e2e/revocations`.
 
 **Cost.** Such a gateway serves no reads. Anonymous reads still do not wait for the peers, so the known issue about deletes that every reachable peer missed applies.
+
+**Still open.** The tester's second form, a gateway that registered after a restored backup, still serves the file. That gateway had one connection before the holder returned,
+so the likely cause is that the peers with the record do not dial it. `TestDeleteThatEveryReachablePeerMissed` shows that kind of failure.
