@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -56,12 +57,18 @@ func TestCoordinatorWithoutGatewaysLeadsNoGroup(t *testing.T) {
 	}
 }
 
-func startThreeCoordinators(t *testing.T) (*testCluster, *wire.Directory) {
+func startThreeCoordinators(t *testing.T, configurators ...func(*Config)) (*testCluster, *wire.Directory) {
 	c := newTestCluster(t, 0)
 	third, addresses := c.configs[0], reserveAddresses(t, 4) // Blocks of another size would overlap.
 	third.DataDirectory, third.ListenAddress, third.MetricsAddress = t.TempDir(), addresses[0], addresses[1]
 	c.configs, c.settings.ShardCount, c.settings.ReplicaCount = append(c.configs, third), 3, 3
-	coordinators := []string{c.configs[0].ListenAddress, c.configs[1].ListenAddress, third.ListenAddress}
+	var coordinators []string
+	for index := range c.configs {
+		for _, configure := range configurators {
+			configure(&c.configs[index])
+		}
+		coordinators = append(coordinators, cmp.Or(c.configs[index].AdvertiseAddress, c.configs[index].ListenAddress))
+	}
 	directory, err := wire.NewDirectory(coordinators, c.settings, &wire.Credential{AccessKey: identity.NewAccessKey(), Name: "test"})
 	testutil.RequireNoError(t, err)
 	c.start()

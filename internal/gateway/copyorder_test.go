@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {
+	var symptom error
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const smallFileCount, partTime = 70, 8 * time.Second
+		c.peers[1].downlink.Store(wire.PartSize / 8)
+		var smallFiles []testFile
+		for index := range uint64(smallFileCount) {
+			smallFiles = append(smallFiles, c.addFile(2+index, partBytes*9/10, 1))
+		}
+		file := c.addFile(1, 2*partBytes, 1)
+		var jobs sync.WaitGroup
+		jobs.Go(func() {
+			if !copyTestFiles(t.Context(), g, 1, 2, smallFiles...) {
+				t.Error("the small files were not copied")
+			}
+		})
+		time.Sleep(3 * partTime) // The clock is virtual.
+		ctx, cancel := context.WithTimeout(t.Context(), smallFileCount*partTime/2)
+		defer cancel()
+		if !copyTestFiles(ctx, g, 1, 2, file) {
+			symptom = errors.New("the file waited for the smaller ones")
+		}
+		jobs.Wait()
+		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
+	})
+	testutil.ExpectFailure(t, "a slow destination gets every smaller file first", symptom)
+}
