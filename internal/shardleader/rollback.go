@@ -212,6 +212,6 @@ func (l *Leader) ConfirmFileAbsence(fileID []byte) error {
 		if isDeleted, err := catalog.IsDeletedSinceRollback(reader, l.Shard.GetMeta(), fileID); isDeleted || err != nil {
 			return err
 		}
-		return link.Errorf(link.CodeUnavailable, "the catalog went back in time, and holdfast recover has not inventoried every unexpired peer")
+		return link.Errorf(link.CodeUnavailable, "the catalog went back in time, and holdfast recover has not inventoried every peer that it awaits")
 	})
 }
