@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
@@ -18,6 +19,7 @@ func TestRecovery(t *testing.T) {
 		"OldDiskWithUncommittedEntry": testOldDiskWithUncommittedEntry,
 		"OldDiskWithOldMembership":    testOldDiskWithOldMembership,
 		"OldDiskOfSoleVoter":          testOldDiskOfSoleVoter,
+		"OldDiskBesideSlowLearner":    testOldDiskBesideSlowLearner,
 		"OldDiskFromSingleVoterGroup": testOldDiskFromSingleVoterGroup,
 		"EmptyVoterOfTwo":             testEmptyVoterOfTwo,
 		"FiveVotersWithLeaderDown":    testFiveVotersWithLeaderDown,
@@ -126,6 +128,22 @@ func testOldDiskOfSoleVoter(t *testing.T) {
 	voter.filesystem = disk
 	startNodes(voter)
 	c.verifyReplicas(c.nodes...)
+}
+
+// The learner's answer is late by more than an ordinary survey waits.
+func testOldDiskBesideSlowLearner(t *testing.T) {
+	c := startTestCluster(t, 2, 1)
+	voter, learner := c.nodes[0], c.nodes[1]
+	c.changeMembers(c.nodes[:1], c.nodes[1:])
+	disk := voter.copyDisk()
+	c.verifyReplicas(c.nodes...)
+	stopNodes(voter)
+	voter.filesystem = disk
+	learner.isPaused.Store(true)
+	defer time.AfterFunc(surveyTimeout*3/2, func() { learner.isPaused.Store(false) }).Stop()
+	startNodes(voter)
+	testutil.WaitUntil(t, "the learner resumes", func() bool { return !learner.isPaused.Load() })
+	c.requireNoLeader()
 }
 
 func testOldDiskFromSingleVoterGroup(t *testing.T) {

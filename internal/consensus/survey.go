@@ -8,8 +8,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
 )
 
-// surveyTimeout bounds one round of questions.
-const surveyTimeout = time.Second
+const (
+	// surveyTimeout bounds one round of questions.
+	surveyTimeout = time.Second
+	// soleVoterSurveyTimeout replaces it at the start of a sole voter, which takes its learners' silence for consent.
+	soleVoterSurveyTimeout = 10 * time.Second
+)
 
 // survey has the answers, by address, to one round of questions. The asker's own state is among them.
 type survey struct {
@@ -102,7 +106,11 @@ func (r *replica) runSurvey(own *consensuspb.SurveyResponse, contacts []string, 
 		address string
 		answer  *consensuspb.SurveyResponse // nil if the call failed
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout)
+	timeout := surveyTimeout
+	if !own.Recovered && slices.Equal(own.Membership.GetVoters(), []string{r.address}) {
+		timeout = soleVoterSurveyTimeout
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	s := survey{asker: r.address, answers: map[string]*consensuspb.SurveyResponse{r.address: own}}
 	replies, isAsked, outstandingCount := make(chan reply), map[string]bool{s.asker: true}, 0
 	defer func() {
