@@ -90,7 +90,7 @@ var raisedLimitEdits = []SourceEdit{
 	{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 }
 
-var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/changeguard/changeguard.go", `actor.IdempotencyKey == ""`, "true"}}
+var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/changeguard/changeguard.go", "actor == nil ||", "actor == nil || actor.IdempotencyKey != \"\" ||"}}
 
 var plantedBugs = []struct {
 	name, rule string
