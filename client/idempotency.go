@@ -10,7 +10,7 @@ import (
 
 type idempotencyContextKey struct{}
 
-// ReplacesHeader lists the only versions of an object, a file or a bucket's settings that a change may replace. A gateway
+// ReplacesHeader lists the only versions of an object, a file or a bucket that a change may replace. A gateway
 // refuses any other with status 428 and the current version. So a request that a proxy delivers after its client gave up
 // destroys no later write. It lacks the prefix X-Holdfast-, with which earlier releases would refuse it.
 const ReplacesHeader = "Holdfast-Replaces"

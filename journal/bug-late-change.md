@@ -39,7 +39,7 @@ An unconditional put, a delete and a change of a bucket take up to two more roun
 
 **Requests that are all held.** If a proxy holds every attempt and the client gives up, no record refuses them. Our client therefore sends `Holdfast-Replaces`, first with
 no version. A gateway answers 428 with the version that the change would destroy, and checks it again under the fence. A held request cannot name a later write.
-`TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
+`TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change, including the delete of a bucket, which the first fix had omitted. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
 A deadline instead would refuse large uploads behind a buffering proxy. After four refusals the client omits the header, because one of N writers would pass in each round.
 
 **An outage hides the disconnect.** A model tester dropped a gateway's packets for 2 s, interrupted `rm -r` and ran `put`. The reset was lost, so the gateway took a new fence after the `put`.

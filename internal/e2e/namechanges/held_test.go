@@ -105,6 +105,13 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 			c.RequireStatus(http.StatusUnauthorized, http.MethodGet, makeObjectPath("source"), nil, "Authorization", "")
 		})
 	})
+	c.runSubtest("bucket-delete", func(c testCluster) {
+		archive := c.newClient(http.DefaultTransport)
+		c.runWithHeldRequest(func(archive *client.Client) error { return archive.DeleteBucket(ctx, "later") }, func() {
+			c.WaitUntil(func() error { return archive.DeleteBucket(ctx, "later") })
+			c.WaitUntil(func() error { return archive.CreateBucket(ctx, "later") })
+		}, func() { c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/later", nil) })
+	})
 }
 
 // The sizes cover a body that net/http discards by itself, one that it does not, and one that waits for 100 Continue.
