@@ -96,8 +96,13 @@ func (p *Process) Stop(timeout time.Duration) error {
 	return p.Kill()
 }
 
-// Pause suspends the process. Windows does not support it.
-func (p *Process) Pause() error { return pauseProcess(p.handle) }
+// Pause suspends the process, and on Linux waits until it has stopped. Windows does not support it.
+func (p *Process) Pause() error {
+	if err := pauseProcess(p.handle); err != nil {
+		return err
+	}
+	return WaitUntilPaused(p.GetPID())
+}
 
 // Resume continues a paused process.
 func (p *Process) Resume() error { return resumeProcess(p.handle) }

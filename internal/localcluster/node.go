@@ -110,7 +110,8 @@ func (c *Cluster) KillNode(name string) error {
 	return process.Kill()
 }
 
-// PauseNode suspends a running node, whose connections then stay open but silent. Windows does not support it.
+// PauseNode suspends a running node, whose connections then stay open but silent. On Linux it waits until the node
+// has stopped. Windows does not support it.
 func (c *Cluster) PauseNode(name string) error {
 	process, err := c.findRunningProcess(name)
 	if err != nil {

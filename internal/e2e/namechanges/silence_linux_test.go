@@ -2,7 +2,6 @@ package namechanges
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
@@ -34,28 +32,13 @@ var overtakenRequests = map[string]struct {
 	"move":   {"PUT " + makeObjectPath("moved") + "?move_from=" + bucket + "/photo", http.StatusOK},
 }
 
-// pauseAllThreads waits for the signal's effect. On a loaded machine a node can serve a whole request after PauseNode has returned.
-func (c testCluster) pauseAllThreads(name string) {
-	c.T.Helper()
-	c.ApplyToNodes(c.PauseNode, name)
-	c.WaitUntil(func() error {
-		threads, err := procfs.AllThreads(c.GetNode(name).PID)
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err != nil || stat.State != "T" {
-				return errors.Join(fmt.Errorf("thread %d has state %q; expected T", thread.PID, stat.State), err)
-			}
-		}
-		return err
-	})
-}
-
 // sendOvertakenRequest leaves a request in a paused gateway's socket. It uploads content as photo through the other gateway
 // until one upload has begun after silence. prepareSocket may be nil. It then resumes the gateway, and returns the answer.
 func (c testCluster) sendOvertakenRequest(line string, content []byte, silence time.Duration, prepareSocket func(*net.TCPConn)) (status int, body string) {
 	c.T.Helper()
 	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), content) // The gateway has started completely.
 	paused := c.ListNodes(localcluster.RoleGateway)[1]
-	c.pauseAllThreads(paused)
+	c.ApplyToNodes(c.PauseNode, paused)
 	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.T.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
 	c.Require(err)
 	defer conn.Close()

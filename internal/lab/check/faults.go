@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	// signalDelay lets a process stop after SIGSTOP.
+	// signalDelay lets the messages arrive that a node sent before its fault.
 	signalDelay     = 50 * time.Millisecond
 	flippedBitCount = 24
 )
@@ -111,10 +112,11 @@ func (t *testbed) injectFault(planned injection, snapshots map[string]string) (h
 	}
 	if planned.Kind == faultPowerLoss {
 		// All nodes lose power at once.
+		var group sync.WaitGroup
 		for _, name := range planned.Nodes {
-			_ = t.PauseNode(name) // A crashed node still loses power.
+			group.Go(func() { _ = t.PauseNode(name) }) // A crashed node still loses power.
 		}
-		time.Sleep(signalDelay)
+		group.Wait()
 	}
 	for _, name := range planned.Nodes {
 		if !t.IsNodeRunning(name) {
@@ -212,7 +214,6 @@ func (t *testbed) takeSnapshot(name string) (snapshot string, err error) {
 			t.recorder.recordFault(Fault{Kind: faultPause, Nodes: []string{name}, Start: start, End: getTime()})
 		}()
 	}
-	time.Sleep(signalDelay)
 	snapshot = filepath.Join(filepath.Dir(t.GetManifestPath()), "snapshot-"+name)
 	return snapshot, os.CopyFS(snapshot, os.DirFS(t.nodes[name].DataDirectory))
 }

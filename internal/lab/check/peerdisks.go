@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,8 +65,11 @@ func (t *testbed) failReads(name string, random *rand.Rand) (heal, error) {
 		return nil, errors.Join(err, t.ResumeNode(name))
 	}
 	isAttached := func() bool {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // An empty status has no tracer.
-		return strings.Contains(string(status), fmt.Sprintf("TracerPid:\t%d\n", tracer.GetPID()))
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+			status, _ := os.ReadFile(path) // An empty status has no tracer.
+			return !strings.Contains(string(status), fmt.Sprintf("TracerPid:\t%d\n", tracer.GetPID()))
+		})
 	}
 	if waitUntil(context.Background(), readinessTimeout, func() bool { return isAttached() || tracer.HasExited() }); !isAttached() {
 		return nil, errors.Join(fmt.Errorf("strace did not attach to %s: %s", name, childprocess.ReadLogTail(logPath)), tracer.Kill(), t.ResumeNode(name))

@@ -9,6 +9,8 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/selwyn-commons/holdfast/internal/childprocess"
 )
 
 // Offsets in a TCP header.
@@ -117,10 +119,18 @@ func readProcessorSeconds() (busy, total float64, err error) {
 func addPIDNamespace(command *exec.Cmd) { command.SysProcAttr.Cloneflags |= unix.CLONE_NEWPID }
 
 func setGroupPaused(groupID int, isPaused bool) error {
-	if isPaused {
-		return unix.Kill(-groupID, unix.SIGSTOP)
+	if !isPaused {
+		return unix.Kill(-groupID, unix.SIGCONT)
 	}
-	return unix.Kill(-groupID, unix.SIGCONT)
+	if err := unix.Kill(-groupID, unix.SIGSTOP); err != nil {
+		return err
+	}
+	for _, pid := range listGroupPIDs(groupID) {
+		if err := childprocess.WaitUntilPaused(pid); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func listGroupPIDs(groupID int) (pids []int) {
