@@ -309,7 +309,9 @@ type CopyFilesRequest struct {
 	// Without a destination, true also returns the files' hashes.
 	ComputesSha256 bool `protobuf:"varint,40,opt,name=computes_sha256,json=computesSha256,proto3" json:"computes_sha256,omitempty"`
 	// Without a destination, true verifies one random chunk of each file. Release 1 verifies all.
-	SamplesChunk  bool `protobuf:"varint,41,opt,name=samples_chunk,json=samplesChunk,proto3" json:"samples_chunk,omitempty"`
+	SamplesChunk bool `protobuf:"varint,41,opt,name=samples_chunk,json=samplesChunk,proto3" json:"samples_chunk,omitempty"`
+	// Some of the files are below floor, so a slow destination gets them before those of other requests.
+	IsUrgent      bool `protobuf:"varint,42,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *CopyFilesRequest) GetComputesSha256() bool {
 func (x *CopyFilesRequest) GetSamplesChunk() bool {
 	if x != nil {
 		return x.SamplesChunk
+	}
+	return false
+}
+
+func (x *CopyFilesRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -806,7 +815,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xbb\x02\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xd8\x02\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -815,7 +824,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\tplacement\x18\x05 \x01(\rR\tplacement\x12\x16\n" +
 	"\x06staged\x18\x06 \x01(\bR\x06staged\x12'\n" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
-	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\"\xde\x02\n" +
+	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
+	"\tis_urgent\x18* \x01(\bR\bisUrgent\"\xde\x02\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +

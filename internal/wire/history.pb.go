@@ -462,7 +462,7 @@ type ShardHistory struct {
 	RollbackTimeMs int64 `protobuf:"varint,3,opt,name=rollback_time_ms,json=rollbackTimeMs,proto3" json:"rollback_time_ms,omitempty"`
 	// True from a rollback until holdfast recover.
 	MayLackNames bool `protobuf:"varint,4,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
-	// True from a rollback until every unexpired peer is inventoried.
+	// True from a rollback until every peer that may have a forgotten file is inventoried, expired or not.
 	MayLackFiles  bool `protobuf:"varint,5,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -944,7 +944,7 @@ func (x *PinFilesRequest) GetFileIds() [][]byte {
 type RecoveryStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	History *ShardHistory          `protobuf:"bytes,1,opt,name=history,proto3" json:"history,omitempty"`
-	// While the shard may lack files, the unexpired peers that are not inventoried.
+	// While the shard may lack files, the peers that are not inventoried, expired or not.
 	AwaitedPeerCount int64 `protobuf:"varint,2,opt,name=awaited_peer_count,json=awaitedPeerCount,proto3" json:"awaited_peer_count,omitempty"`
 	// By peer ID, a lower bound on the listed copies of which the catalog has no record.
 	UnrecordedCopyCounts map[uint64]int64 `protobuf:"bytes,3,rep,name=unrecorded_copy_counts,json=unrecordedCopyCounts,proto3" json:"unrecorded_copy_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

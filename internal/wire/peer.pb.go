@@ -937,7 +937,10 @@ type RemoveRequest struct {
 	// With surplus, the placement that loses the copies. A higher placement keeps its copies, and may write them again.
 	Placement uint32 `protobuf:"varint,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	// As in DropVolumeRequest.
-	OrderToken    int64 `protobuf:"fixed64,5,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	OrderToken int64 `protobuf:"fixed64,5,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	// In place of files: the peer keeps those of which it has bytes, and refuses writes of the others up to placement.
+	// A peer of an earlier release ignores it.
+	FencedFiles   []*FileEntry `protobuf:"bytes,6,rep,name=fenced_files,json=fencedFiles,proto3" json:"fenced_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1008,13 @@ func (x *RemoveRequest) GetOrderToken() int64 {
 		return x.OrderToken
 	}
 	return 0
+}
+
+func (x *RemoveRequest) GetFencedFiles() []*FileEntry {
+	if x != nil {
+		return x.FencedFiles
+	}
+	return nil
 }
 
 // PlacementRequest names one placement of a volume on a peer: to activate, or to discard while staged.
@@ -1759,14 +1769,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xb5\x01\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xf2\x01\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
 	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
 	"\tplacement\x18\x04 \x01(\rR\tplacement\x12\x1f\n" +
 	"\vorder_token\x18\x05 \x01(\x10R\n" +
-	"orderToken\"M\n" +
+	"orderToken\x12;\n" +
+	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\"\x98\x01\n" +
@@ -1859,17 +1870,18 @@ var file_wire_peer_proto_depIdxs = []int32{
 	6,  // 1: holdfast.wire.HelloRequest.health:type_name -> holdfast.wire.PeerHealth
 	8,  // 2: holdfast.wire.AppendRequest.file:type_name -> holdfast.wire.FileEntry
 	8,  // 3: holdfast.wire.RemoveRequest.files:type_name -> holdfast.wire.FileEntry
-	18, // 4: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
-	18, // 5: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
-	8,  // 6: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
-	8,  // 7: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	23, // 8: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
-	8,  // 9: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 4: holdfast.wire.RemoveRequest.fenced_files:type_name -> holdfast.wire.FileEntry
+	18, // 5: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
+	18, // 6: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
+	8,  // 7: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
+	8,  // 8: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
+	23, // 9: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	8,  // 10: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
