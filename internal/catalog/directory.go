@@ -10,7 +10,23 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// updateDirectory applies each operation once, so CodeAborted means that none of its attempts changed the directory.
 func (t *rootTransaction) updateDirectory(request *wire.UpdateDirectoryRequest) Result {
+	if request.OperationId == 0 || !t.directory.HasCatalogVersion(wire.CatalogVersion3) {
+		return t.applyUpdate(request)
+	}
+	key := makeKey(prefixOperation, request.OperationId)
+	if t.read(key, &wire.Empty{}) {
+		return Result{}
+	}
+	result := t.applyUpdate(request)
+	if result.Changed {
+		t.write(key, &wire.Empty{})
+	}
+	return result
+}
+
+func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Result {
 	if expected := request.ExpectedVersion; expected != 0 && expected != t.directory.Version {
 		return reject(link.CodeAborted, "the directory has version %d; expected %d", t.directory.Version, expected)
 	}

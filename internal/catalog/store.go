@@ -35,6 +35,7 @@ const (
 	prefixDelete    = 'd' // delete count -> wire.LocatedFile; the latest deleteLogLength
 	prefixPurged    = 'u' // -> seqset.Set of the IDs of purged volumes
 	prefixDirectory = 'c' // -> wire.Directory
+	prefixOperation = 'o' // operation ID -> empty; the updates that changed the directory
 	prefixPeer      = 'p' // peer ID -> wire.PeerSpec
 	prefixHistory   = 'h' // policy time in ms, observation count -> wire.Observation
 )

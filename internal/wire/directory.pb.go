@@ -740,8 +740,11 @@ type UpdateDirectoryRequest struct {
 	MergeDirectory *Directory `protobuf:"bytes,41,opt,name=merge_directory,json=mergeDirectory,proto3" json:"merge_directory,omitempty"`
 	// The new Directory.epoch_time_ms. A lower value has no effect. It needs catalog version 3.
 	RaiseEpochTimeMs int64 `protobuf:"varint,42,opt,name=raise_epoch_time_ms,json=raiseEpochTimeMs,proto3" json:"raise_epoch_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When not zero, the request succeeds without effect if one with this ID has changed the directory, whatever
+	// expected_version is. It needs catalog version 3.
+	OperationId   uint64 `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -889,6 +892,13 @@ func (x *UpdateDirectoryRequest) GetMergeDirectory() *Directory {
 func (x *UpdateDirectoryRequest) GetRaiseEpochTimeMs() int64 {
 	if x != nil {
 		return x.RaiseEpochTimeMs
+	}
+	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
 	}
 	return 0
 }
@@ -1250,7 +1260,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xca\x06\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xed\x06\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1270,7 +1280,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\x12D\n" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
 	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
-	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\"~\n" +
+	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\x12!\n" +
+	"\foperation_id\x18+ \x01(\x06R\voperationId\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
