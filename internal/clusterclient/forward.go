@@ -10,10 +10,32 @@ import (
 
 var errNotForwarded = link.Errorf(link.CodeNotLeader, "the leader did not respond to a forwarded call")
 
+// GetCoordinator returns a caller for one coordinator. Without a connection to it, a call goes through another voter of
+// a group, which succeeds only while the coordinator leads that group. It may execute a call more than once.
+func (c *Client) GetCoordinator(groupID uint32, address string) link.Caller {
+	g := c.getGroup(groupID)
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		response, err := c.getMember(address).Call(ctx, request)
+		if !link.IsTransportError(err) {
+			return response, err
+		}
+		for _, isResponsive := range []bool{true, false} {
+			for _, voter := range g.listVoters() {
+				if follower := c.getMember(voter); voter != address && follower.IsResponsive() == isResponsive {
+					if forwarded := g.callThroughFollower(ctx, follower.Call, address, request); forwarded.isFinal() {
+						return forwarded.response, forwarded.err
+					}
+				}
+			}
+		}
+		return response, err
+	})
+}
+
 // callThroughFollower asks follower to forward request to the leader at leaderAddress. Only the leader's own response
 // can be final, so a follower that fails, or is of an earlier release, does not end the call.
-func (g *group) callThroughFollower(ctx context.Context, follower *member, leaderAddress string, request link.Request) result {
-	var caller link.Caller = link.CallerFunc(follower.CallUntilStall)
+func (g *group) callThroughFollower(ctx context.Context, follower link.CallerFunc, leaderAddress string, request link.Request) result {
+	var caller link.Caller = follower
 	if request.Background {
 		caller = link.WithBackground(caller)
 	}

@@ -103,7 +103,9 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 		r := g.callAsWitness(request, func(sent link.Request) result { return g.callWithHedge(ctx, m, sent) })
 		disconnected[m.address] = link.IsTransportError(r.err)
 		if leaderAddress := link.GetRedirect(r.err); !r.isFinal() && disconnected[leaderAddress] {
-			forwarded := g.callAsWitness(request, func(sent link.Request) result { return g.callThroughFollower(ctx, m, leaderAddress, sent) })
+			forwarded := g.callAsWitness(request, func(sent link.Request) result {
+				return g.callThroughFollower(ctx, m.CallUntilStall, leaderAddress, sent)
+			})
 			if forwarded.isFinal() {
 				return forwarded
 			}
@@ -210,13 +212,20 @@ func (g *group) callWithHedge(ctx context.Context, primary *member, request link
 	return r
 }
 
-// runHedge polls the responsive members other than primary until one returns a final result or ctx ends.
+// runHedge polls the responsive members other than primary until one returns a final result or ctx ends. They
+// forward the call to an unresponsive leader, unless that is primary, which may be executing it.
 func (g *group) runHedge(ctx context.Context, primary *member, request link.Request) result {
 	attempt := func(m *member) result {
 		if m == primary || !m.IsResponsive() {
 			return result{err: errNoMember}
 		}
-		return g.callMember(m, func() (link.Response, error) { return m.CallUntilStall(ctx, request) })
+		r := g.callMember(m, func() (link.Response, error) { return m.CallUntilStall(ctx, request) })
+		if address := link.GetRedirect(r.err); !r.isFinal() && address != "" && address != primary.address && !g.client.getMember(address).IsResponsive() {
+			if forwarded := g.callThroughFollower(ctx, m.CallUntilStall, address, request); forwarded.isFinal() {
+				return forwarded
+			}
+		}
+		return r
 	}
 	for round := 0; ; round++ {
 		if !primary.IsResponsive() {

@@ -62,9 +62,8 @@ func TestGatewayReachesLeaderThatAcceptsNoNewConnection(t *testing.T) {
 	testutil.RequireNoError(t, proxy.Close())
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	_, symptom := wire.UpdateDirectory.Call(ctx, c.newCutOffClient(directory.CoordinatorAddresses, "").GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
-	// An election ends the symptom.
-	testutil.ExpectIntermittentFailure(t, "a leader that accepts no new connection", symptom)
+	_, err := wire.UpdateDirectory.Call(ctx, c.newCutOffClient(directory.CoordinatorAddresses, "").GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	testutil.RequireNoError(t, err)
 }
 
 func TestBackupReachesCoordinatorThatItCannotDial(t *testing.T) {
@@ -82,7 +81,6 @@ func TestBackupReachesCoordinatorThatItCannotDial(t *testing.T) {
 	clusterFile.CoordinatorAddresses = directory.CoordinatorAddresses
 	session := operator.NewSession(&clusterFile, 5*time.Second, c.configs[0].Logger)
 	defer session.Close()
-	_, symptom := session.Backup(t.Context(), filepath.Join(t.TempDir(), "catalog.backup"))
-	// An election ends the symptom.
-	testutil.ExpectIntermittentFailure(t, "a backup from a host that cannot dial one coordinator", symptom)
+	_, err := session.Backup(t.Context(), filepath.Join(t.TempDir(), "catalog.backup"))
+	testutil.RequireNoError(t, err)
 }

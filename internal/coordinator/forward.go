@@ -34,9 +34,12 @@ func (c *coordinator) forwardToLeader(ctx context.Context, request *wire.Forward
 			}
 		}
 	}()
-	response, err := c.forwardingPool.Get(request.LeaderAddress).Call(ctx, link.Request{
-		Method: uint16(request.Method), Background: request.IsBackground, Header: request.Header, Payload: payload,
-	})
+	forwarded := link.Request{Method: uint16(request.Method), Background: request.IsBackground, Header: request.Header, Payload: payload}
+	response, err := c.forwardingPool.Get(request.LeaderAddress).Call(ctx, forwarded)
+	if link.IsTransportError(err) {
+		// A leader that accepts no new connection may keep Raft's, and therefore its leadership.
+		response, err = c.pool.Get(request.LeaderAddress).Call(ctx, forwarded)
+	}
 	switch {
 	case err == nil:
 		return &wire.ForwardToLeaderResponse{Header: response.Header}, response.Payload, nil

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -68,9 +67,7 @@ func TestFollowerForwardsToLeaderThatRejectsNewConnections(t *testing.T) {
 		return err == nil || link.GetCode(err) != link.CodeNotLeader && firewall.rejectedCount.Load() > 0
 	})
 	testutil.WaitUntil(t, "the call is forwarded once the leader accepts connections", func() bool { return forwardCall() == nil })
-	var symptom error
 	if err != nil {
-		symptom = fmt.Errorf("the follower did not use its established connection: %w", err)
+		t.Fatalf("the follower did not use its established connection: %v", err)
 	}
-	testutil.ExpectFailure(t, "a follower cannot forward to a leader that rejects new connections", symptom)
 }

@@ -59,8 +59,12 @@ func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*
 	renewals.Go(func() { s.renewExports(ctx, exports) })
 	for index, export := range exports {
 		request := &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId}
-		for isLast := false; !isLast; {
-			chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(s.getServer(export.Address)), request, nil)
+		for sequence, isLast := uint64(0), false; !isLast; sequence++ {
+			chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(s.getExporter(request.GroupId, export)), request, nil)
+			// Each execution of ReadExport consumes a chunk, including one whose response was lost.
+			if err == nil && chunk.Sequence != sequence {
+				err = link.Errorf(link.CodeUnavailable, "chunk %d was lost with a connection", sequence)
+			}
 			if err != nil {
 				return fmt.Errorf("read group %d from %s: %w; run backup again", index, export.Address, err)
 			}
@@ -78,7 +82,7 @@ func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportR
 	for syncutil.Sleep(ctx, exportRenewInterval) {
 		for index, export := range exports {
 			// A finished export fails here, and an unfinished one that fails also fails its next read.
-			_, _ = wire.RenewExport.Call(ctx, s.getServer(export.Address), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})
+			_, _ = wire.RenewExport.Call(ctx, s.getExporter(uint32(index), export), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})
 		}
 	}
 }

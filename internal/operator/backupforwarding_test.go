@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 )
 
 // exportThroughFollower exports every group of a mock leader, which its mock follower always reaches.
-func exportThroughFollower(t *testing.T, isLeaderReachable bool) error {
+// Each export has two chunks, and ReadExport skips the first skippedChunkCount.
+func exportThroughFollower(t *testing.T, isLeaderReachable bool, skippedChunkCount uint64) error {
 	key, leader, follower := crypt.Key{1}, livenesstest.NewProxy(t), livenesstest.NewProxy(t)
 	settings, addresses := wire.NewDefaultSettings(), []string{leader.GetAddress(), follower.GetAddress(), livenesstest.NewProxy(t).GetAddress()}
 	settings.ReplicaCount, settings.ShardCount = 3, 1
@@ -38,8 +40,10 @@ func exportThroughFollower(t *testing.T, isLeaderReachable bool) error {
 	wire.ReleaseExport.Handle(leaderMux, func(context.Context, *wire.ReadExportRequest) (*wire.Empty, error) {
 		return &wire.Empty{}, nil
 	})
-	wire.ReadExport.Handle(leaderMux, func(context.Context, *wire.ReadExportRequest) (*wire.StateChunk, error) {
-		return &wire.StateChunk{Last: true}, nil
+	var readCounts [2]atomic.Uint64
+	wire.ReadExport.Handle(leaderMux, func(_ context.Context, request *wire.ReadExportRequest) (*wire.StateChunk, error) {
+		sequence := skippedChunkCount + readCounts[request.GroupId].Add(1) - 1
+		return &wire.StateChunk{Sequence: sequence, Last: sequence == 1}, nil
 	})
 	wire.ForwardToLeader.HandleWithPayload(followerMux, func(ctx context.Context, request *wire.ForwardToLeaderRequest, payload []byte) (*wire.ForwardToLeaderResponse, []byte, error) {
 		response, err := leaderMux.Call(ctx, link.Request{Method: uint16(request.Method), Header: request.Header, Payload: payload})
@@ -66,10 +70,12 @@ func exportThroughFollower(t *testing.T, isLeaderReachable bool) error {
 }
 
 func TestBackupReachesLeaderThatItCannotDial(t *testing.T) {
-	testutil.RequireNoError(t, exportThroughFollower(t, true))
-	symptom := exportThroughFollower(t, false)
-	if symptom != nil && !strings.HasPrefix(symptom.Error(), "release group ") && !strings.HasPrefix(symptom.Error(), "read group ") {
-		t.Fatalf("the export failed before its views were fixed: %v", symptom)
+	testutil.RequireNoError(t, exportThroughFollower(t, true, 0))
+	testutil.RequireNoError(t, exportThroughFollower(t, false, 0))
+}
+
+func TestBackupFailsIfRepeatedReadSkipsChunk(t *testing.T) {
+	if err := exportThroughFollower(t, false, 1); err == nil || !strings.Contains(err.Error(), "chunk 0 was lost") {
+		t.Fatalf("the export returned %v; expected the loss of chunk 0", err)
 	}
-	testutil.ExpectFailure(t, "backup fails if it cannot dial a leader", symptom)
 }

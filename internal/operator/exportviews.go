@@ -50,12 +50,17 @@ func (s *Session) tryFixViews(ctx context.Context, groupCount int) ([]*wire.Begi
 		if !export.GetWithholdsAnswers() {
 			return nil
 		}
-		if _, err := wire.ReleaseExport.Call(ctx, s.getServer(export.Address), &wire.ReadExportRequest{GroupId: groupID, ExportId: export.ExportId}); err != nil {
+		if _, err := wire.ReleaseExport.Call(ctx, s.getExporter(groupID, export), &wire.ReadExportRequest{GroupId: groupID, ExportId: export.ExportId}); err != nil {
 			return fmt.Errorf("release group %d on %s: %w", groupID, export.Address, err)
 		}
 		return nil
 	})
 	return exports, cmp.Or(beginErr, releaseErr)
+}
+
+// getExporter returns a caller for the coordinator that has a group's export.
+func (s *Session) getExporter(groupID uint32, export *wire.BeginExportResponse) link.Caller {
+	return timeoutCaller{s.client.GetCoordinator(groupID, export.Address), s.timeout}
 }
 
 // callEachGroup calls concurrently, and returns the error of the lowest group that has one.
