@@ -1,6 +1,7 @@
 // Package clusterclient follows the cluster's directory and routes calls to the leaders of its Raft groups.
 //
-// All methods are safe for concurrent use. Every wire method is idempotent, so a call may be sent more than once.
+// All methods are safe for concurrent use. A call may be executed more than once, so an error such as CodeAborted can
+// follow its own success. A caller that then sends a new request needs a key by which the leader recognizes it.
 package clusterclient
 
 import (
