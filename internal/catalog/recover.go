@@ -26,20 +26,16 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	unknown, live := volume.Unknown, volume.Live
 	t.adoptMarks(volume, command)
 	for _, entry := range command.RemovedFiles {
-		file := t.readCoveredFile(volume, entry)
-		isDisputed := file != nil && isDeleteDisputed(volume, file.Generation, command)
-		if !isDisputed && t.deleteInheritedFile(volume, entry, command) {
+		if t.deleteInheritedFile(volume, entry, command) {
 			outcome.DeletedCount++
-		} else if file != nil {
-			outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: entry.FileId, Generation: file.Generation, SealedSize: file.SealedSize})
-			t.addPendingMark(file)
-		}
-		if isDisputed {
-			// An order to remove entry's generation would cover the file's.
-			continue
+		} else if file := t.readCoveredFile(volume, entry); file != nil {
+			t.keepFile(entry.FileId, file, outcome)
 		}
 		t.killRestoredUpload(volume, entry)
 		t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))
+	}
+	if t.hasCatalogVersion3() {
+		t.applyUnauthenticatedTombstones(volume, command, outcome)
 	}
 	for _, entry := range command.Files {
 		if volume.Unknown.Contains(entry.Generation) {
@@ -66,10 +62,16 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	for _, copies := range command.Copies {
 		t.applyCopyUpdate(volume, &catalogpb.CopyUpdate{PeerId: copies.PeerId, Listed: []byte(decided.Intersect(seqset.Set(copies.Generations)))})
 	}
-	if len(command.RemovedFiles) > 0 || outcome.RecoveredCount+outcome.MergedCount > 0 {
+	if len(command.RemovedFiles) > 0 || outcome.RecoveredCount+outcome.MergedCount+outcome.DeletedCount > 0 {
 		t.shard.nextRecoveryCount++
 	}
 	return Result{Recovery: outcome}
+}
+
+// keepFile reports a file that stays although it has tombstones.
+func (t *shardTransaction) keepFile(fileID []byte, file *catalogpb.FileRecord, outcome *wire.RecoverVolumeResponse) {
+	outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize})
+	t.addPendingMark(file)
 }
 
 // recordGeneration adds an unknown generation to the manifest. Unless the caller makes it live, it is dead, and its delete

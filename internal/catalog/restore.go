@@ -94,7 +94,6 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 	}
 	volume.Unknown, volume.Pending, volume.Inherited = volume.Unknown.Union(volume.Pending), "", volume.Live
 	t.skipEarlierNumbers(volume)
-	t.recordInheritedSlots(volume)
 	volume.Holders = slices.DeleteFunc(volume.Holders, func(holder Holder) bool { return holder.State == HolderStaged })
 	for index := range volume.Holders {
 		// The peer may have dropped the old placement, or received a later one.

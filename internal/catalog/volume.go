@@ -92,8 +92,6 @@ type Volume struct {
 	Unknown seqset.Set
 	// Inherited is the generations that were live in such an epoch, and that no upload has acknowledged since.
 	Inherited seqset.Set
-	// InheritedSlots has, by peer, the live generations of which the peer had a slot at a rollback. It is never modified.
-	InheritedSlots map[uint64]seqset.Set
 	// Purged is the dead generations that have no manifest entry any more.
 	Purged seqset.Set
 	// LiveBytes is the encrypted size of the live files, and FileBytes their size before encryption.
@@ -197,7 +195,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 		Version: v.Version, LastGeneration: v.LastGeneration, LastPlacement: v.LastPlacement,
 		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes, FileBytes: v.FileBytes,
 		Unknown: []byte(v.Unknown), Inherited: []byte(v.Inherited), Purged: []byte(v.Purged),
-		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)), InheritedSlots: encodeInheritedSlots(v.InheritedSlots),
+		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)),
 	}
 	for index, holder := range v.Holders {
 		record.Holders[index] = &catalogpb.HolderRecord{
@@ -215,7 +213,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 		ID: id, Version: record.Version, LastGeneration: record.LastGeneration, LastPlacement: record.LastPlacement,
 		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes, FileBytes: record.FileBytes,
 		Unknown: seqset.Set(record.Unknown), Inherited: seqset.Set(record.Inherited), Purged: seqset.Set(record.Purged),
-		Holders: make([]Holder, len(record.Holders)), InheritedSlots: decodeInheritedSlots(record.InheritedSlots),
+		Holders: make([]Holder, len(record.Holders)),
 	}
 	for index, holder := range record.Holders {
 		volume.Holders[index] = Holder{

@@ -73,7 +73,7 @@ func describeRecovery(report *operator.RecoveryReport) string {
 		count   int64
 		meaning string
 	}{
-		{report.KeptFiles, "files have tombstones, but are kept because too few holders confirm the delete, or they may have been stored again; delete those that you no longer need"},
+		{report.KeptFiles, "files have tombstones, but are kept because no online peer proves the delete, or they may have been stored again; delete those that you no longer need"},
 		{report.MergedFiles, "duplicates were merged"},
 		{report.AwaitedPeers, "peers are not inventoried, so absent hashes get 503; run recover again when they return, or with --ignore-expired-peers once they have expired"},
 		{report.PeersFailed, "peers failed to list their packs; run recover again"},

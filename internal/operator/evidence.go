@@ -25,14 +25,19 @@ func (c claim) makeEntry() *wire.FileEntry {
 
 type peerEntry struct{ peerID, generation uint64 }
 
-// evidence is what the peers list for one volume. Their claims are not verified.
+// evidence is what the peers list for one volume. Only its deletes are verified.
 type evidence struct {
 	// witnesses maps each claim to the peers that make it.
 	witnesses map[claim][]uint64
 	// tombstones and copies have, for each file, each peer's entry.
 	tombstones, copies map[crypt.FileID][]peerEntry
-	// marks has, for each generation, each peer's mark.
-	marks map[uint64][]wire.Mark
+	// marks has, for each generation, the latest acknowledgement of any peer, since that only keeps a file.
+	marks map[uint64]*wire.MarkSummary
+	// macs are the listed MACs, and macFileIDs the listed file IDs that they may belong to.
+	macs       map[wire.TombstoneMAC]bool
+	macFileIDs map[[8]byte][]crypt.FileID
+	// deletes has, for each file, the generations that have a valid MAC.
+	deletes map[crypt.FileID][]uint64
 	// digests has the SHA-256 of each generation that passed verification.
 	digests map[uint64][]byte
 }
@@ -40,27 +45,56 @@ type evidence struct {
 func newEvidence() *evidence {
 	return &evidence{
 		witnesses: map[claim][]uint64{}, tombstones: map[crypt.FileID][]peerEntry{}, copies: map[crypt.FileID][]peerEntry{},
-		marks: map[uint64][]wire.Mark{}, digests: map[uint64][]byte{},
+		marks: map[uint64]*wire.MarkSummary{}, digests: map[uint64][]byte{},
+		macs: map[wire.TombstoneMAC]bool{}, macFileIDs: map[[8]byte][]crypt.FileID{}, deletes: map[crypt.FileID][]uint64{},
 	}
 }
 
 // addListing adds one peer's claims. A pack has one entry for each file, so any further ones are ignored.
 func (e *evidence) addListing(peerID uint64, claims []claim) {
 	isListed := make(map[crypt.FileID]bool, len(claims))
+	// One file ID for each prefix and peer bounds the work of verifyMACs.
+	hasPrefix := make(map[[8]byte]bool, len(claims))
 	for _, c := range claims {
 		if isListed[c.fileID] {
 			continue
 		}
 		isListed[c.fileID] = true
 		if mark, isMark := wire.DecodeMark(c.fileID[:], c.generation); isMark {
-			e.marks[mark.Generation] = append(e.marks[mark.Generation], mark)
+			e.addMark(mark.Generation, mark.Acknowledgement, 0)
 			continue
+		}
+		if mac, isMAC := wire.DecodeTombstoneMAC(c.fileID, c.generation); isMAC {
+			e.macs[mac] = true
+			continue
+		}
+		if prefix := wire.GetFileIDPrefix(c.fileID); !hasPrefix[prefix] && !slices.Contains(e.macFileIDs[prefix], c.fileID) {
+			hasPrefix[prefix], e.macFileIDs[prefix] = true, append(e.macFileIDs[prefix], c.fileID)
 		}
 		e.witnesses[c] = append(e.witnesses[c], peerID)
 		if c.sealedSize == 0 {
 			e.tombstones[c.fileID] = append(e.tombstones[c.fileID], peerEntry{peerID, c.generation})
 		} else {
 			e.copies[c.fileID] = append(e.copies[c.fileID], peerEntry{peerID, c.generation})
+		}
+	}
+}
+
+func (e *evidence) addMark(generation, acknowledged, deleted uint64) {
+	previous := e.marks[generation]
+	e.marks[generation] = &wire.MarkSummary{Acknowledged: max(previous.GetAcknowledged(), acknowledged), Deleted: max(previous.GetDeleted(), deleted)}
+}
+
+// verifyMACs follows the last listing.
+func (e *evidence) verifyMACs(key *crypt.Key, volumeID uint64) {
+	for mac := range e.macs {
+		for _, fileID := range e.macFileIDs[mac.FileIDPrefix] {
+			if !mac.IsValid(key, volumeID, fileID) {
+				continue
+			}
+			if e.deletes[fileID] = append(e.deletes[fileID], mac.Generation); mac.Acknowledgement != 0 {
+				e.addMark(mac.Generation, mac.Acknowledgement, mac.Acknowledgement)
+			}
 		}
 	}
 }
@@ -75,20 +109,18 @@ func (e *evidence) listTombstonePeers(c claim) (peerIDs []uint64) {
 	return peerIDs
 }
 
-// removalGroup is removed claims for which the same peers list a tombstone, and the same peers a covered copy.
+// removalGroup is claims for which the same peers list a tombstone, and the same peers a covered copy.
 type removalGroup struct {
 	claims                        []claim
 	tombstonePeerIDs, copyPeerIDs []uint64
 }
 
-// groupRemovals puts the strongest evidence first, so that no file is reported as kept and then deleted.
-// Only a copy of an inherited generation disputes its delete, since only deleted content gets a later one.
-func (e *evidence) groupRemovals(removed []claim, inherited seqset.Set) (groups []*removalGroup) {
+func (e *evidence) groupRemovals(tombstones []claim) (groups []*removalGroup) {
 	groupsByPeers := map[string]*removalGroup{}
-	for _, c := range removed {
+	for _, c := range tombstones {
 		group := &removalGroup{tombstonePeerIDs: e.listTombstonePeers(c)}
 		for _, entry := range e.copies[c.fileID] {
-			if entry.generation <= c.generation && inherited.Contains(entry.generation) {
+			if entry.generation <= c.generation {
 				group.copyPeerIDs = append(group.copyPeerIDs, entry.peerID)
 			}
 		}
@@ -98,38 +130,20 @@ func (e *evidence) groupRemovals(removed []claim, inherited seqset.Set) (groups 
 		}
 		groupsByPeers[key].claims = append(groupsByPeers[key].claims, c)
 	}
-	slices.SortStableFunc(groups, func(left, right *removalGroup) int {
-		return cmp.Or(cmp.Compare(len(right.tombstonePeerIDs), len(left.tombstonePeerIDs)), cmp.Compare(len(left.copyPeerIDs), len(right.copyPeerIDs)))
-	})
 	return groups
-}
-
-// summarizeMarks believes one peer about an acknowledgement, which only keeps a file, but not about a delete.
-func (e *evidence) summarizeMarks(generation uint64) *wire.MarkSummary {
-	summary := &wire.MarkSummary{}
-	var deleted []uint64
-	for _, mark := range e.marks[generation] {
-		if summary.Acknowledged = max(summary.Acknowledged, mark.Acknowledgement); mark.IsDeleted {
-			deleted = append(deleted, mark.Acknowledgement)
-		}
-	}
-	if slices.Sort(deleted); len(deleted) >= wire.MinWitnesses {
-		summary.Deleted = deleted[len(deleted)-wire.MinWitnesses]
-	}
-	return summary
 }
 
 // listMarks returns the summaries of the marked generations that are inherited or in batch.
 func (e *evidence) listMarks(inherited seqset.Set, batch []claim) map[uint64]*wire.MarkSummary {
 	summaries := map[uint64]*wire.MarkSummary{}
-	for generation := range e.marks {
+	for generation, summary := range e.marks {
 		if inherited.Contains(generation) {
-			summaries[generation] = e.summarizeMarks(generation)
+			summaries[generation] = summary
 		}
 	}
 	for _, c := range batch {
-		if len(e.marks[c.generation]) > 0 {
-			summaries[c.generation] = e.summarizeMarks(c.generation)
+		if summary := e.marks[c.generation]; summary != nil {
+			summaries[c.generation] = summary
 		}
 	}
 	return summaries
@@ -137,18 +151,20 @@ func (e *evidence) listMarks(inherited seqset.Set, batch []claim) map[uint64]*wi
 
 // mayBeAcknowledgedAfterDelete reports whether no delete is known to follow a generation's latest acknowledgement.
 func (e *evidence) mayBeAcknowledgedAfterDelete(generation uint64) bool {
-	summary := e.summarizeMarks(generation)
-	return summary.Acknowledged > summary.Deleted
+	return e.marks[generation].GetAcknowledged() > e.marks[generation].GetDeleted()
 }
 
 // classification classifies a volume's claims.
 type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
 	candidates []claim
-	removed    []claim
+	// removed are the generations that have a valid MAC.
+	removed []claim
+	// unauthenticated are the tombstones that wire.MinWitnesses peers list, and that no valid MAC covers.
+	unauthenticated []claim
 	// unconfirmed are the files that too few peers list.
 	unconfirmed []claim
-	// superseded are copies of deleted files, under generations that too few peers list to record them.
+	// superseded are copies of deleted files, under generations that have no MAC of their own.
 	superseded []claim
 }
 
@@ -160,20 +176,19 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 	})
 	for _, c := range claims {
 		isUnknown, witnessCount := unknown.Contains(c.generation), len(e.witnesses[c])
+		isCovered := slices.ContainsFunc(e.deletes[c.fileID], func(deleted uint64) bool { return deleted >= c.generation })
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
 		// The catalog compares the marks of an inherited generation with its own record.
-		case len(e.listTombstonePeers(c)) >= wire.MinWitnesses && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
-			// One peer must not attach a deleted file to the generation of another.
-			tombstone := claim{generation: c.generation, fileID: c.fileID}
-			if c != tombstone {
-				witnessCount += len(e.witnesses[tombstone])
-			}
-			if witnessCount >= wire.MinWitnesses || !isUnknown {
+		case isCovered && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
+			// Peers must not attach a deleted file to the generation of another. The catalog finds an inherited one by file ID.
+			if !isUnknown || slices.Contains(e.deletes[c.fileID], c.generation) {
 				result.removed = append(result.removed, c)
-			} else if c != tombstone {
+			} else if c.sealedSize > 0 {
 				result.superseded = append(result.superseded, c)
 			}
+		case c.sealedSize == 0 && !isCovered && len(e.listTombstonePeers(c)) >= wire.MinWitnesses:
+			result.unauthenticated = append(result.unauthenticated, c)
 		case !isUnknown || c.sealedSize == 0:
 		case witnessCount >= minCopies:
 			result.candidates = append(result.candidates, c)

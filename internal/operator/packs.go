@@ -13,8 +13,8 @@ import (
 
 const (
 	// maxListedFiles and maxListedPages bound one peer's listing of a volume, at several times a full volume.
-	maxListedFiles = 1 << 17
-	maxListedPages = 64
+	maxListedFiles = 1 << 18
+	maxListedPages = 128
 
 	maxVerifyFiles = 256
 	maxVerifyBytes = 4 << 20
@@ -43,6 +43,7 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
 		}
 	}
+	result.verifyMACs(&r.ClusterFile.Key, volumeID)
 	return result
 }
 

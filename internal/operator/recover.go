@@ -60,7 +60,7 @@ type RecoveryReport struct {
 	RecoveredFiles int64 `json:"recovered_files"`
 	// DeletedFiles were in the catalog, and the peers' tombstones show that they were deleted in the lost history.
 	DeletedFiles int64 `json:"deleted_files"`
-	// KeptFiles have such tombstones too, but their holders do not confirm the delete, or an acknowledgement may have followed it.
+	// KeptFiles have tombstones too, but none with a valid MAC, or an acknowledgement may have followed the delete.
 	KeptFiles int64 `json:"kept_files"`
 	// MergedFiles had copies under two generations, of which one was removed.
 	MergedFiles int64 `json:"merged_files"`
@@ -102,7 +102,7 @@ type recovery struct {
 }
 
 // Recover records the files of lost histories that enough online peers list and that pass verification, merges
-// duplicates, and deletes the files that the peers' tombstones cover.
+// duplicates, and deletes the files that an authentic tombstone covers.
 func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*RecoveryReport, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
@@ -318,12 +318,9 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		r.recordKeptFiles(ctx, volumeID, response.KeptFiles, listed)
 		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
 	}
-	for _, group := range listed.groupRemovals(result.removed, seqset.Set(state.Inherited)) {
-		for batch := range slices.Chunk(group.claims, maxCommandFiles) {
-			request := &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch), TombstonePeerIds: group.tombstonePeerIDs, CoveredCopyPeerIds: group.copyPeerIDs}
-			if _, err := commit(batch, request); err != nil {
-				return report, err
-			}
+	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
+		if _, err := commit(batch, &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch)}); err != nil {
+			return report, err
 		}
 	}
 	r.removeSupersededCopies(ctx, volumeID, result.superseded, listed)
@@ -351,8 +348,25 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	err = commitFiles(unconfirmed, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
 		return &wire.RecoverVolumeRequest{UnconfirmedFiles: files}
 	})
-	report.UnconfirmedFiles -= report.MergedFiles - mergedCount
-	return report, err
+	if report.UnconfirmedFiles -= report.MergedFiles - mergedCount; err != nil {
+		return report, err
+	}
+	if len(result.unauthenticated) > 0 && !r.directory.HasCatalogVersion(wire.CatalogVersion3) {
+		r.logger.Warn("deletes of an earlier release are not repeated; upgrade every server, and run recover again", "volume", fmt.Sprintf("%016x", volumeID))
+		return report, nil
+	}
+	// These are last, so that the files that were just recorded are reported as kept too.
+	for _, group := range listed.groupRemovals(result.unauthenticated) {
+		for batch := range slices.Chunk(group.claims, maxCommandFiles) {
+			request := &wire.RecoverVolumeRequest{
+				UnauthenticatedTombstones: makeEntries(batch), TombstonePeerIds: group.tombstonePeerIDs, CoveredCopyPeerIds: group.copyPeerIDs,
+			}
+			if _, err := commit(batch, request); err != nil {
+				return report, err
+			}
+		}
+	}
+	return report, nil
 }
 
 func selectClaims(claims []claim, generations []uint64) []claim {

@@ -256,7 +256,7 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 			if files, err = l.excludeMarkedFiles(ctx, holderKey{volume.ID, holder.PeerID}, files); err != nil {
 				return err
 			}
-			request.Files = wire.AppendDeleteMarks(files)
+			request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)
 		}
 		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)

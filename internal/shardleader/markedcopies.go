@@ -51,7 +51,7 @@ func (l *Leader) protectMarkedCopies(ctx context.Context, key holderKey, isSelec
 	})
 }
 
-// listMarkedCopies returns a peer's selected copies whose mark is an acknowledgement, each with that number.
+// listMarkedCopies returns a peer's selected copies that have a mark, each with its number.
 func (l *Leader) listMarkedCopies(ctx context.Context, key holderKey, isSelected func(*wire.FileEntry) bool) (marked []*wire.FileEntry, err error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
@@ -64,7 +64,7 @@ func (l *Leader) listMarkedCopies(ctx context.Context, key holderKey, isSelected
 		}
 		// Marks follow all copies in the order of generations.
 		for _, entry := range page.RemovedFiles {
-			if mark, isMark := wire.DecodeMark(entry.FileId, entry.Generation); isMark && !mark.IsDeleted && copies[mark.Generation] != nil {
+			if mark, isMark := wire.DecodeMark(entry.FileId, entry.Generation); isMark && copies[mark.Generation] != nil {
 				marked = append(marked, &wire.FileEntry{FileId: copies[mark.Generation].FileId, Generation: mark.Generation, Acknowledgement: mark.Acknowledgement})
 				delete(copies, mark.Generation)
 			}

@@ -87,7 +87,7 @@ func (l *Leader) adoptPeerMarks(ctx context.Context, key holderKey, files seqset
 	return err
 }
 
-// listPeerMarks returns, by generation, the acknowledgements of files that no delete followed on a peer.
+// listPeerMarks returns, by generation, the acknowledgements of files that a peer has marks of.
 func (l *Leader) listPeerMarks(ctx context.Context, key holderKey, files seqset.Set) (map[uint64]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
@@ -100,7 +100,7 @@ func (l *Leader) listPeerMarks(ctx context.Context, key holderKey, files seqset.
 		previous := request.AfterGeneration
 		for _, entry := range page.RemovedFiles {
 			request.AfterGeneration = max(request.AfterGeneration, entry.GetGeneration())
-			if mark, isMark := wire.DecodeMark(entry.GetFileId(), entry.GetGeneration()); isMark && !mark.IsDeleted && files.Contains(mark.Generation) {
+			if mark, isMark := wire.DecodeMark(entry.GetFileId(), entry.GetGeneration()); isMark && files.Contains(mark.Generation) {
 				listed[mark.Generation] = mark.Acknowledgement
 			}
 		}

@@ -18,8 +18,8 @@ const (
 	MinMarkGeneration = 1 << 62
 )
 
-// Mark orders the acknowledgements and deletes of one generation across rollbacks, which can undo a delete and so let
-// an acknowledgement follow the tombstones.
+// Mark records an acknowledgement of one generation. A rollback can undo a delete, and so let an acknowledgement follow
+// the tombstones. A TombstoneMAC names the acknowledgement that its delete followed.
 //
 // A peer stores a mark as the tombstone of a reserved file ID. Peers of every release therefore sync it, list it, and
 // keep the latest for as long as they keep the file's own tombstone.
@@ -27,17 +27,12 @@ type Mark struct {
 	Generation uint64
 	// Acknowledgement is the generation base of the acknowledging term, which is higher in each later term of any history.
 	Acknowledgement uint64
-	// IsDeleted means that a delete followed that acknowledgement.
-	IsDeleted bool
 }
 
 // Encode returns the entry of a RemoveRequest that stores the mark.
 func (m Mark) Encode() *FileEntry {
 	// Adding Generation keeps a volume's marks distinct, as the pages of ListFiles require.
-	value := 2 * (m.Acknowledgement + m.Generation)
-	if m.IsDeleted {
-		value++
-	}
+	value := m.Acknowledgement + m.Generation
 	return &FileEntry{FileId: binary.BigEndian.AppendUint64([]byte(markPrefix), m.Generation), Generation: MinMarkGeneration + value}
 }
 
@@ -48,20 +43,10 @@ func DecodeMark(fileID []byte, generation uint64) (Mark, bool) {
 		return Mark{}, false
 	}
 	value := generation - MinMarkGeneration
-	mark := Mark{Generation: binary.BigEndian.Uint64(suffix), IsDeleted: value%2 == 1}
-	if mark.Generation >= value/2 {
+	mark := Mark{Generation: binary.BigEndian.Uint64(suffix)}
+	if mark.Generation >= value {
 		return Mark{}, false
 	}
-	mark.Acknowledgement = value/2 - mark.Generation
+	mark.Acknowledgement = value - mark.Generation
 	return mark, true
-}
-
-// AppendDeleteMarks adds to the manifest entries of dead generations the marks that their removal order carries.
-func AppendDeleteMarks(files []*FileEntry) []*FileEntry {
-	for _, file := range files {
-		if file.Acknowledgement != 0 {
-			files = append(files, Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement, IsDeleted: true}.Encode())
-		}
-	}
-	return files
 }

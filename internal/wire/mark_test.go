@@ -8,7 +8,7 @@ import (
 func TestLaterMarkHasHigherGeneration(t *testing.T) {
 	const base = 1 << 45
 	var previous *FileEntry
-	for _, mark := range []Mark{{7, base, false}, {7, base, true}, {7, base + 1, false}} {
+	for _, mark := range []Mark{{7, base}, {7, base + 1}} {
 		entry := mark.Encode()
 		if decoded, ok := DecodeMark(entry.FileId, entry.Generation); !ok || decoded != mark || len(entry.FileId) != 32 {
 			t.Fatalf("%v is encoded as %v and decoded as %v", mark, entry, decoded)

@@ -593,7 +593,7 @@ type RecoverVolumeRequest struct {
 	VolumeId uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Verified files, highest generation first.
 	Files []*FileEntry `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	// Generations that were deleted or aborted.
+	// Generations that were deleted or aborted, according to a wire.TombstoneMAC.
 	RemovedFiles []*FileEntry  `protobuf:"bytes,4,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
 	Copies       []*PeerCopies `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
 	// By generation, for those of files whose content is committed under another. It needs catalog version 2.
@@ -610,12 +610,13 @@ type RecoverVolumeRequest struct {
 	// The leader sets these two fields, as in holdfast.catalog.BeginUpload. They need catalog version 3.
 	OfflinePeerIds []uint64 `protobuf:"fixed64,11,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
 	TargetCount    uint32   `protobuf:"varint,12,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	// The peers that list a tombstone which covers each of removed_files, and those that list a covered copy of each.
-	// Earlier releases of the command omit them. They need catalog version 3.
+	// The peers that list a tombstone which covers each of unauthenticated_tombstones, and those that list a covered copy of each.
 	TombstonePeerIds   []uint64 `protobuf:"fixed64,13,rep,packed,name=tombstone_peer_ids,json=tombstonePeerIds,proto3" json:"tombstone_peer_ids,omitempty"`
 	CoveredCopyPeerIds []uint64 `protobuf:"fixed64,14,rep,packed,name=covered_copy_peer_ids,json=coveredCopyPeerIds,proto3" json:"covered_copy_peer_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Tombstones that wire.MinWitnesses peers list without a MAC. It needs catalog version 3.
+	UnauthenticatedTombstones []*FileEntry `protobuf:"bytes,15,rep,name=unauthenticated_tombstones,json=unauthenticatedTombstones,proto3" json:"unauthenticated_tombstones,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -746,12 +747,19 @@ func (x *RecoverVolumeRequest) GetCoveredCopyPeerIds() []uint64 {
 	return nil
 }
 
+func (x *RecoverVolumeRequest) GetUnauthenticatedTombstones() []*FileEntry {
+	if x != nil {
+		return x.UnauthenticatedTombstones
+	}
+	return nil
+}
+
 // MarkSummary has values of wire.Mark.Acknowledgement.
 type MarkSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest that any peer lists.
 	Acknowledged uint64 `protobuf:"varint,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// The latest that a delete followed, according to wire.MinWitnesses peers.
+	// The latest that a delete followed, according to a wire.TombstoneMAC.
 	Deleted       uint64 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -926,7 +934,7 @@ type RecoverVolumeResponse struct {
 	// The generations of recovered_count and duplicate_count.
 	RecoveredGenerations []uint64 `protobuf:"varint,5,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
 	DuplicateGenerations []uint64 `protobuf:"varint,6,rep,packed,name=duplicate_generations,json=duplicateGenerations,proto3" json:"duplicate_generations,omitempty"`
-	// The files of removed_files that stay, because they may have been acknowledged after their delete.
+	// The files that stay although they have tombstones.
 	KeptFiles     []*FileEntry `protobuf:"bytes,7,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1949,7 +1957,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xd9\a\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xb2\b\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1965,7 +1973,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x10offline_peer_ids\x18\v \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\f \x01(\rR\vtargetCount\x12,\n" +
 	"\x12tombstone_peer_ids\x18\r \x03(\x06R\x10tombstonePeerIds\x121\n" +
-	"\x15covered_copy_peer_ids\x18\x0e \x03(\x06R\x12coveredCopyPeerIds\x1aO\n" +
+	"\x15covered_copy_peer_ids\x18\x0e \x03(\x06R\x12coveredCopyPeerIds\x12W\n" +
+	"\x1aunauthenticated_tombstones\x18\x0f \x03(\v2\x18.holdfast.wire.FileEntryR\x19unauthenticatedTombstones\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
@@ -2132,25 +2141,26 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	31, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
 	32, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
 	35, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
-	35, // 11: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	17, // 12: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 13: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 14: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 15: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 16: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 17: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 18: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 19: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 20: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 21: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 22: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 23: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 24: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	35, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
+	35, // 12: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	17, // 13: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 14: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 15: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 16: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 17: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 18: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 19: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 20: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 21: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 22: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 23: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 24: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 25: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }

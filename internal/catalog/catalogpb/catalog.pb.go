@@ -531,8 +531,6 @@ type VolumeRecord struct {
 	Purged         []byte                 `protobuf:"bytes,9,opt,name=purged,proto3" json:"purged,omitempty"`
 	Unknown        []byte                 `protobuf:"bytes,40,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	Inherited      []byte                 `protobuf:"bytes,41,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// The slots that peers had at the rollbacks. It needs catalog version 3.
-	InheritedSlots []*wire.PeerCopies `protobuf:"bytes,42,rep,name=inherited_slots,json=inheritedSlots,proto3" json:"inherited_slots,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -640,13 +638,6 @@ func (x *VolumeRecord) GetUnknown() []byte {
 func (x *VolumeRecord) GetInherited() []byte {
 	if x != nil {
 		return x.Inherited
-	}
-	return nil
-}
-
-func (x *VolumeRecord) GetInheritedSlots() []*wire.PeerCopies {
-	if x != nil {
-		return x.InheritedSlots
 	}
 	return nil
 }
@@ -2252,7 +2243,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xb2\x03\n" +
+	"\rSTATE_DELETED\x10\x03\"\xf4\x02\n" +
 	"\fVolumeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12%\n" +
@@ -2266,8 +2257,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinherited\x12B\n" +
-	"\x0finherited_slots\x18* \x03(\v2\x19.holdfast.wire.PeerCopiesR\x0einheritedSlots\"\xcb\x02\n" +
+	"\tinherited\x18) \x01(\fR\tinheritedJ\x04\b*\x10+\"\xcb\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -2454,51 +2444,49 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
 	nil,                                 // 22: holdfast.catalog.CopyUpdate.MarksEntry
 	(*wire.ShardHistory)(nil),           // 23: holdfast.wire.ShardHistory
-	(*wire.PeerCopies)(nil),             // 24: holdfast.wire.PeerCopies
-	(*wire.RecoverVolumeRequest)(nil),   // 25: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 26: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 27: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 28: holdfast.wire.GenerationRequest
-	(*wire.FileVersion)(nil),            // 29: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 30: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 31: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 32: holdfast.wire.Observation
+	(*wire.RecoverVolumeRequest)(nil),   // 24: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 25: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 26: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 27: holdfast.wire.GenerationRequest
+	(*wire.FileVersion)(nil),            // 28: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 29: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 30: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 31: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
 	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
 	4,  // 2: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
 	6,  // 3: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	24, // 4: holdfast.catalog.VolumeRecord.inherited_slots:type_name -> holdfast.wire.PeerCopies
-	9,  // 5: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	10, // 6: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	11, // 7: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	12, // 8: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	13, // 9: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	14, // 10: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	17, // 11: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	25, // 12: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	26, // 13: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	27, // 14: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	8,  // 15: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	15, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	16, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	28, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	7,  // 19: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	29, // 20: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	29, // 21: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 22: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 23: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 24: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	30, // 25: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	31, // 26: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 27: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	32, // 28: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	9,  // 4: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	10, // 5: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	11, // 6: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	12, // 7: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	13, // 8: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	14, // 9: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	17, // 10: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	24, // 11: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	25, // 12: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	26, // 13: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	8,  // 14: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	15, // 15: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	16, // 16: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	27, // 17: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	7,  // 18: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	28, // 19: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	28, // 20: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 21: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 22: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 23: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	29, // 24: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	30, // 25: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 26: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	31, // 27: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }

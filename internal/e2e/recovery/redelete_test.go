@@ -3,16 +3,21 @@
 package recovery
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // Most holders have a copy, but none of the generation that the backup has.
 func TestCopiesOfLaterGenerationDoNotDisputeDelete(t *testing.T) {
+	for name, onlineCount := range map[string]int{"two tombstones": 2, "one tombstone": 1} {
+		t.Run(name, func(t *testing.T) { testCopiesOfLaterGeneration(t, onlineCount) })
+	}
+}
+
+func testCopiesOfLaterGeneration(t *testing.T, onlineCount int) {
 	c := startCluster(t, nil)
 	// Another file keeps the volume in use.
 	c.uploadToAll(clustertest.MakeContent(999))
@@ -22,7 +27,7 @@ func TestCopiesOfLaterGenerationDoNotDisputeDelete(t *testing.T) {
 	c.deleteByHash(file)
 	c.WaitForDiskCopies(file, 0)
 	_, holders := c.uploadToAll(content)
-	offlineHolders := holders[2:]
+	offlineHolders := holders[onlineCount:]
 	c.ApplyToNodes(c.KillNode, offlineHolders...)
 	c.deleteByHash(file)
 	c.WaitForDiskCopies(file, len(offlineHolders))
@@ -34,18 +39,25 @@ func TestCopiesOfLaterGenerationDoNotDisputeDelete(t *testing.T) {
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 }
 
-// Tombstones are not authenticated, so this evidence equals that of two forging holders.
 func TestRecoverRepeatsDeleteThatMostHoldersMissed(t *testing.T) {
-	c := startCluster(t, nil)
-	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	backupPath, offlineHolders := c.takeBackup(), holders[2:]
-	c.ApplyToNodes(c.KillNode, offlineHolders...)
-	c.deleteByHash(file)
-	c.WaitForDiskCopies(file, len(offlineHolders))
-	c.restoreBackup(backupPath, offlineHolders...)
-	var symptom error
-	if report := c.runRecoverWithAnyExitCode(); report.KeptFiles > 0 {
-		symptom = errors.New("recover keeps the deleted file")
+	for name, isInBackup := range map[string]bool{"file of the backup": true, "forgotten file": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			backupPath := c.takeBackup()
+			file, holders := c.uploadToAll(clustertest.MakeContent(1000))
+			if isInBackup {
+				backupPath = c.takeBackup()
+			}
+			offlineHolders := holders[1:]
+			c.ApplyToNodes(c.KillNode, offlineHolders...)
+			c.deleteByHash(file)
+			c.WaitForDiskCopies(file, len(offlineHolders))
+			c.restoreBackup(backupPath, offlineHolders...)
+			if report := c.runRecover(cliutil.ExitSuccess); report.KeptFiles+report.RecoveredFiles != 0 || (report.DeletedFiles == 1) != isInBackup {
+				t.Fatalf("recover reported %+v; expected the file to stay deleted", report)
+			}
+			c.WaitForDiskCopies(file, 0)
+			c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+		})
 	}
-	testutil.ExpectFailure(t, "a delete after the backup that most holders missed", symptom)
 }

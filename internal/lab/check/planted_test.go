@@ -211,7 +211,7 @@ var plantedBugs = []struct {
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendDeleteMarks(files)", "request.Files = nil"},
+		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)", "request.Files = nil"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
