@@ -6,15 +6,28 @@
 
 **Cause.** Tombstones are not authenticated, and `recover` obeyed any two. A tombstone of a later, unknown generation had the same effect.
 
-**Fix.** A rollback stores each volume's slots, and the command names the peers that list a tombstone or a copy. The shard counts only the peers that had a slot of the file.
-It needs two tombstones, and no fewer than copies. Otherwise it keeps and reports the file, and leaves the tombstone's generation unknown, since an order to remove that would cover the file.
-The present holders would not do: the leader frees the slots of peers with a tombstone before `recover` runs.
+**First fix, replaced.** A rollback stored each volume's slots, and `recover` counted only those peers' tombstones against their copies. That left forgotten files and
+backups of earlier releases open, let half of the holders destroy a file, and undid every real delete that most holders had missed.
 
-**Tests.** `TestForgedTombstonesDoNotDeleteFileOfBackup` in `internal/e2e/recovery`, and `TestOnlyTombstonesOfInheritedSlotsDeleteFile` in `internal/catalog`.
+**Fix.** The order to remove a dead generation carries a MAC of its file ID, volume, generation and last acknowledgement. Peers store it as the tombstone of another file ID, like a
+mark, so the pack format is unchanged and released peers keep it. `recover` makes a generation dead only on a valid MAC that no mark outdates, and one suffices. The counting, the stored slots and the marks of deletes are gone.
 
-**Cost.** A real delete is undone, and reported in `kept_files`, if most of the recorded holders missed it, or if the file had moved to other peers since the backup.
-Tombstones have no time, so that evidence equals a forgery's. Volumes from before a rollback store one more set for each holder.
+| Case | Result |
+| --- | --- |
+| The MAC of an earlier delete is replayed | A later upload has a higher generation, another volume or a higher mark. |
+| A deleted file's ID is listed under another file's generation | Only the MAC's own generation is recorded as dead. |
+| An eviction, or an order for a file ID that a peer listed | It has no MAC, so a peer cannot obtain one for a file of its choice. |
+| An aborted upload, or a delete that was committed but not acknowledged | It has one. The first was never acknowledged, and a client requested the second. |
+| Tombstones without a MAC | No copy is removed, and the file is reported. If no copy is known, its record is deleted and its generation becomes unknown, so a copy that returns is recovered. |
 
-**Still open.** No slots are known of a file that the restored catalog lacks, or in a catalog below version 3, so any two peers can destroy those. Holders can destroy a file if no more of the online ones are honest.
-`TestForgedTombstonesDoNotDeleteForgottenFile` shows the first as an expected failure. The full fix is a MAC in each tombstone. That changes the pack format and the peers, cannot cover
-the tombstones that exist, and was not attempted.
+The last rule exists for deletes of earlier releases. Without it, each would leave a lost file that has no known hash to delete it by.
+
+**Tests.** `forged_test.go` and `redelete_test.go` in `internal/e2e/recovery`, `TestOnlyValidMACAfterLastAcknowledgementRemovesFile` and `TestForgersRemoveNoOtherGeneration` in `internal/operator`,
+and `TestUnauthenticatedTombstonesRemoveNoCopy` in `internal/catalog`.
+
+**Changed tests.** `TestOnlyTombstonesOfInheritedSlotsDeleteFile` tested the counting, and is replaced by the last of those. The honest peers of `TestOnePeerChangesNoClassification` list MACs.
+
+**Cost.** One more tombstone for each deleted or aborted generation and holder: 64 bytes in the pack, 64 in the index copy, and an entry in memory.
+
+**Still open.** A delete that an earlier release ordered is undone, and reported, if a holder missed it (`TestRecoverRepeatsDeleteOfEarlierReleaseThatHolderMissed`). No fix is possible:
+the packs are then byte for byte what forging holders would write, and the lost catalog was the only other witness. A backup that is taken after the upgrade has all those deletes.

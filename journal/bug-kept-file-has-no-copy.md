@@ -6,11 +6,6 @@
 
 **Cause.** Copies of the second generation counted against the delete of the first, although only deleted content gets a later generation.
 
-**Fix.** `groupRemovals` counts only the copies of an inherited generation.
+**Fix.** At first only the copies of an inherited generation counted, which left the case of one tombstone. The [MAC](bug-forged-tombstones.md) then replaced all counting.
 
-**Test.** `TestCopiesOfLaterGenerationDoNotDisputeDelete` in `internal/e2e/recovery`.
-
-**Cost.** Two forging holders can destroy the second generation, like any other that the restored catalog lacks.
-
-**Still open.** A delete that most holders missed is undone (`TestRecoverRepeatsDeleteThatMostHoldersMissed`). By the code, the symptom above also remains if fewer than two of the backup's holders
-have the second tombstone; that was not run.
+**Tests.** `TestCopiesOfLaterGenerationDoNotDisputeDelete` and `TestRecoverRepeatsDeleteThatMostHoldersMissed` in `internal/e2e/recovery`.

@@ -10,7 +10,7 @@ Without `recover`, the gateway's tombstone still hid the file whenever the coord
 an upload set, only after the detection, and which the next restore lost.
 
 **Fix.** An acknowledgement of an earlier term's generation has a number: the term's generation base, which grows in every history. A delete passes
-that number to the holders with its order. `recover` obeys tombstones only if two peers show that the delete followed the latest number known, and
+that number to the holders with its order. `recover` obeys tombstones only if their [MAC](bug-forged-tombstones.md) shows that the delete followed the latest number known, and
 otherwise keeps the file and lists it under `kept_files`.
 
 | Path that reports a write as stored | Command that numbers it |
@@ -44,7 +44,7 @@ while the holders' drives were away (`TestTombstonesKeepNamedFileThatNoRecordedH
 shows that deletes still apply, and `TestRestoreOfDeleteKeepsLaterAcknowledgement` and `reopen_test.go` the reopening.
 
 **Costs.** The first confirmation of a file in each later term is a Raft command, and that or its first copy or move is a sync on each online holder. After a rollback, each acknowledgement of an older file waits for
-a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer. Each later delete leaves 64 more on each holder.
-A deleted file stays if it had a number and fewer than two holders have the delete's. One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
+a sync on three peers, for at most 2 s, and leaves 64 bytes on each marked peer.
+One peer that forges a mark can keep a file whose delete the rollback undid; `recover` lists it.
 
 A mark was at first sent once, and without a requirement. [A later fix](bug-copies-without-marks.md) changed that, and the costs above.
