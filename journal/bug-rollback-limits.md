@@ -7,7 +7,7 @@ They assume that no replica with the later state survives, which is the case tha
 
 | Case | Result | Argument or test |
 | --- | --- | --- |
-| Names, overwrites and incomplete multipart uploads since the backup are gone. | No fix exists. | Only the shards' replicas keep the name tables. Peers must not learn names, and a gateway's cache of names is partial and in memory. Naming known content `a` or `b` leaves the same bytes on the peers. A forgotten name gets 503 until `recover` has run. |
+| Names, overwrites and incomplete multipart uploads since the backup are gone. | No fix exists. | Only the shards' replicas keep the name tables. Peers must not learn names, and a gateway's cache of names is partial and in memory. Naming known content `a` or `b` leaves the same bytes on the peers. A forgotten name gets 503 until `recover` has run. An overwritten one has its earlier content (`TestOverwriteAfterBackupOutlastsRestore`): nothing shows which names changed, so only refusing all of them for good would avoid that. |
 | A delete is undone until `recover` finds [enough tombstones](bug-forged-tombstones.md). | No safe fix exists. | See below. `TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement` shows that the delete then applies. |
 | One peer that kept a deleted file keeps it readable. | No safe fix exists. | With no tombstone reachable, it shows the same pack as the last honest holder of an acknowledged file. Its copy is not recorded without a second witness or `--min-copies 1`. |
 | A file stays on record without a copy, and answers 503. | An upload [now stores it](bug-refused-generation.md) in any cluster. The 503 stays. | The file was acknowledged after the tombstones, and a holder that the catalog forgot may be offline with the marked copy. Deleting such a record lost data (`TestTombstonesKeepNamedFileThatNoRecordedHolderHas`). |

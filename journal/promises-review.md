@@ -1,7 +1,7 @@
 # Where the manual promised less than the requirements
 
 A model listed the cases in which the manual of `ba8cc53` promised less than the project's requirements, or contradicted itself. Another model compared each with the manual and
-the code after the fixes. It read them, and ran no test. *Decided* means that two promises conflict, and one was chosen. *Open* means that the manual states the case, but it has no fix, decision or test.
+the code after the fixes. It read them, and ran no test. *Decided* means that two promises conflict, and one was chosen. *Consistent* means that the requirement does not cover the case.
 
 ## Weaker promises
 
@@ -11,8 +11,8 @@ the code after the fixes. It read them, and ran no test. *Decided* means that tw
 | Players' ranges were shortened. | [Fixed](bug-shortened-range-truncates.md): only for clients that ask for the rest |
 | After a rollback, newer files got 503 until `recover`. | [Fixed](bug-forgotten-copy-unreadable.md) |
 | A large response can be aborted. | [Fixed](bug-aborted-response.md) for a deleted cache; a known issue for a damaged one |
-| A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk and most of its peers, and a known issue with fewer. Open with an empty disk, which has no credential to check. |
-| Churn groups rest on declarations. | [Fixed](bug-one-computer-three-groups.md) for one computer and invitation, and a known issue for several invitations. Open for false declarations of separate computers, until an outage corrects them. |
+| A gateway that starts alone serves nothing. | [Fixed](bug-gateway-restart-without-servers.md) if it has its disk and most of its peers, and a known issue with fewer. With an empty disk it cannot tell a valid credential from a revoked one, so 503 is the only answer that is never wrong. |
+| Churn groups rest on declarations. | [Fixed](bug-one-computer-three-groups.md) for one computer and invitation, and a known issue for several invitations. No fix exists for false declarations of separate computers: until an outage corrects them, they send what true ones send. |
 | An acknowledged file answers 404 after a rollback. | [Fixed](bug-absent-after-recover.md), apart from two known issues. That [includes](bug-last-copy-on-expired-peer.md) a file on one or two expired peers. |
 | `recover` deletes on two peers' tombstones. | [Fixed](bug-recover-deletes-acknowledged-file.md) for honest peers, and [in part](bug-forged-tombstones.md) for two that lie. The rest is a known issue. |
 | Reads by name need a majority of the coordinators. | Decided: without one, reads by hash continue. A planned restart with one down is [fixed](bug-restart-with-one-coordinator-down.md), and a crash is a known issue. |
@@ -22,15 +22,15 @@ the code after the fixes. It read them, and ran no test. *Decided* means that tw
 | A returning copy keeps a file over the limit. | Decided: readability comes first. The eviction also needs a leader and a gateway. |
 | An upload can end with more than `target` copies. | Decided: they are within the limit, and each write began below `floor`. |
 | Earlier releases keep their faults during an upgrade. | Decided: the changelog gives the order, and what holds meanwhile. |
-| A rollback reverts names, or loses them. So does `--trust-disk` on an old disk. A lost cluster key loses everything. | Open, and [no fix exists](bug-rollback-limits.md). The README lists these as limits. |
-| Forgotten copies are outside the limit until `recover`, and can be repaired needlessly. | Open, and [no fix exists](bug-rollback-limits.md) for offline peers. |
-| An upload can be saved without its acknowledgement. | Open, and no fix exists: any answer can be lost after the commit. |
-| A copy or rename checks no churn groups. | Open. It stores no content, so the manual does not count it as an upload. |
-| A range is verified by its chunks' tags, and the Go client checks no hash of it. | Open. The tags' key derives from the content's hash. |
-| Parts of a multipart upload are deleted after seven idle days. | Open. No client asked for that, but they are no object yet. |
-| `revoke peer --confirm` makes files unreadable, and `settings raise` changes the spare margin. | Open. Both take an operator's explicit command. |
-| Copies are made at `floor` for a repeated upload, a leaving holder, an owed initial copy or a distrusted peer. | Open. All stay within the limit, and keep three usable copies in three groups. |
-| Without uptime history, placement is nearly random. | Open. There is nothing to forecast from. |
+| A rollback reverts names, or loses them. So does `--trust-disk` on an old disk. A lost cluster key loses everything. | [No fix exists](bug-rollback-limits.md). The README has the first as a known issue, and the key as a limit. |
+| Forgotten copies are outside the limit until `recover`, and can be repaired needlessly. | [No fix exists](bug-rollback-limits.md) for offline peers. |
+| An upload can be saved without its acknowledgement. | No fix exists: any answer can be lost after the commit. |
+| A copy or rename checks no churn groups. | Consistent: it stores no content. Its file was acknowledged before, and a check could only refuse a rename while holders are away. |
+| A range is verified by its chunks' tags, and the Go client checks no hash of it. | Decided: the tags' key derives from the content's hash, and peers do not have it. Hashing the file would fetch all of it for each range. |
+| Parts of a multipart upload are deleted after seven idle days. | Consistent: they are no file until the upload is completed, which then fails with `NoSuchUpload`. |
+| `revoke peer --confirm` makes files unreadable, and `settings raise` changes the spare margin. | Decided: a revoked peer is no longer a holder, and the margin is fixed between two commands. Both need an operator's explicit choice. |
+| Copies are made at `floor` for a repeated upload, a leaving holder, an owed initial copy or a distrusted peer. | Decided: readability comes first. All stay within the limit, and keep three usable copies in three groups. |
+| Without uptime history, placement is nearly random. | No fix exists: there is nothing to forecast from. |
 
 ## Contradictions
 
