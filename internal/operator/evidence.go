@@ -154,6 +154,21 @@ func (e *evidence) mayBeAcknowledgedAfterDelete(generation uint64) bool {
 	return e.marks[generation].GetAcknowledged() > e.marks[generation].GetDeleted()
 }
 
+// listEarlierCopyPeers returns the peers that list c's file under an earlier generation, which is in undecided and has no MAC.
+func (e *evidence) listEarlierCopyPeers(c claim, undecided seqset.Set) (peerIDs []uint64) {
+	for _, other := range e.copies[c.fileID] {
+		if other.generation < c.generation && undecided.Contains(other.generation) && !e.isDeleted(c.fileID, other.generation) {
+			peerIDs = append(peerIDs, other.peerID)
+		}
+	}
+	return peerIDs
+}
+
+// isDeleted reports whether a valid MAC covers a generation of a file.
+func (e *evidence) isDeleted(fileID crypt.FileID, generation uint64) bool {
+	return slices.ContainsFunc(e.deletes[fileID], func(deleted uint64) bool { return deleted >= generation })
+}
+
 // classification classifies a volume's claims.
 type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
@@ -176,7 +191,7 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 	})
 	for _, c := range claims {
 		isUnknown, witnessCount := unknown.Contains(c.generation), len(e.witnesses[c])
-		isCovered := slices.ContainsFunc(e.deletes[c.fileID], func(deleted uint64) bool { return deleted >= c.generation })
+		isCovered := e.isDeleted(c.fileID, c.generation)
 		switch {
 		case !isUnknown && !inherited.Contains(c.generation):
 		// The catalog compares the marks of an inherited generation with its own record.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -62,6 +63,19 @@ func (r *recovery) planMerge(ctx context.Context, volumeID uint64, found claim, 
 		return nil
 	}
 	return &wire.Merge{RecordedVolumeId: recorded.VolumeId, RecordedGeneration: recorded.File.GetGeneration(), KeepsRecorded: recordedCount >= foundCount}
+}
+
+// excludeDisputedClaims counts as duplicates, and omits, the claims whose file has an earlier generation without a MAC that
+// would win a merge between volumes. A copy does not authenticate its generation, and a later one removes the earlier copies.
+func (r *recovery) excludeDisputedClaims(ctx context.Context, volumeID uint64, claims []claim, listed *evidence, undecided seqset.Set, report *RecoveryReport) []claim {
+	return slices.DeleteFunc(claims, func(c claim) bool {
+		peerIDs, requiredCount := listed.listEarlierCopyPeers(c, undecided), min(len(listed.witnesses[c])+1, wire.AcknowledgementGroups)
+		isDisputed := len(peerIDs) >= requiredCount && r.countIntactCopies(ctx, volumeID, c.makeEntry(), peerIDs) >= requiredCount
+		if isDisputed {
+			report.DuplicateFiles++
+		}
+		return isDisputed
+	})
 }
 
 // countIntactCopies reads a file back from each online peer of peerIDs, until wire.AcknowledgementGroups have passed.

@@ -302,6 +302,9 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
 	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
+	undecided := seqset.Set(state.Unknown).Union(seqset.Set(state.Inherited))
+	candidates = r.excludeDisputedClaims(ctx, volumeID, candidates, listed, undecided, &report)
+	result.unconfirmed = r.excludeDisputedClaims(ctx, volumeID, result.unconfirmed, listed, undecided, &report)
 	verified := r.verifyUnknownFiles(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
