@@ -8,6 +8,6 @@
 
 **Fix.** A gateway draws a random key for every request that has none, so the shard applies each of its changes once. That also covers changes of buckets.
 
-**Test.** `TestRequestWithoutIdempotencyKeyHasRequestKey`; `TestLateAttemptOfRetriedRequestChangesNothing` shows what a key does. Only the tester's script has the change of leader.
+**Test.** `TestDeleteAcrossLeaderChangeKeepsLaterUpload` on real processes, and `TestRequestWithoutIdempotencyKeyHasRequestKey`.
 
 **Cost.** Every change leaves a record for one to two hours, as those of our client and of the AWS SDKs did already.
