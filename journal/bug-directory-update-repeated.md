@@ -3,7 +3,7 @@
 **Found by** a model that read the code.
 
 **Symptom.** A command's change committed, and its response was lost. If another operator undid it before the repetition, it was applied again: a readmitted peer was expelled, an
-expelled one readmitted, or a revoked credential worked again. `settings` could report a refusal of its own successful change.
+expelled one readmitted, or a revoked credential worked again. `settings raise` could report a refusal of its own successful change.
 
 **Cause.** The repeated call got `CodeAborted`, because its own first attempt had raised the version. `UpdateDirectory` and `revoke peer` took that for "not applied", and sent the change with the new version.
 

@@ -16,4 +16,20 @@ The first row is `TestSlowGatewayOfTwoReportsIt`, so the attempt makes that test
 
 **Why two gateways cannot decide it.** All their exchanges cross both links. A delay on A's link and the same delay on B's give each of them the same measurements, so any rule that names A in one case names it in the other.
 
-**Not tried.** The coordinators could be the third party, if they answered the same exchanges of 2 MiB. That adds a protocol, and load beside their Raft traffic.
+**Second attempt: coordinators as a reference.** Three servers that answer the exchanges but never sample stood in for the coordinators. Each row is 20 runs with a fake clock, with 50 ms on
+every call across the named link, in both directions. All runs of a row agreed.
+
+| Slow link | Reports that it is slow |
+| --- | --- |
+| A's, or B's | That gateway |
+| That of a machine with B and one coordinator | B |
+| That of a site with all coordinators | **Both** |
+| That of a site with B and two coordinators | **A, the healthy one** |
+| That of a site with B and all coordinators | **A, the healthy one** |
+
+The third row could be corrected by requiring the other gateway's confirmation, and the fourth by requiring every coordinator to be late. The fifth cannot: the same pairs of servers are delayed as when A's
+own link is slow, so every server has the same measurements. One main site and one remote gateway is an ordinary deployment. When clients fill that site's uplink, the rule would send A's clients there too. The attempt was dropped.
+
+Three gateways have the same ambiguity if two of them share a site.
+
+**Not tried.** Peers are on the clients' side of both links, so their round trips could decide it. They are untrusted, and their modems' queues can be ten times the threshold of 40 ms.
