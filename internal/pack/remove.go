@@ -14,6 +14,9 @@ const surplusTombstoneSize = 1
 // Remove durably removes each file's generations up to the given one, and refuses later appends of them.
 // Staged copies of those generations are removed at activation. A surplus removal does not affect higher placements.
 func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
+	if len(request.FencedFiles) > 0 {
+		return s.fenceAbsentFiles(request)
+	}
 	volumeID, files := request.VolumeId, request.Files
 	tombstones := make([]record, len(files))
 	for i, file := range files {
@@ -34,6 +37,11 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 	p := s.getOrCreatePack(volumeID)
 	p.writeMu.RLock()
 	defer p.writeMu.RUnlock()
+	return p.commitTombstones(tombstones)
+}
+
+// commitTombstones omits those that change nothing. It requires writeMu.
+func (p *pack) commitTombstones(tombstones []record) error {
 	p.mu.Lock()
 	tombstones = slices.DeleteFunc(tombstones, func(r record) bool {
 		_, isNew := mergeRecord(p.findEntry(r.fileID), r)

@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // checkLateWrites leaves three holders with unused slots, and lets setHook choose when their writes arrive. It returns an
-// error if one of those copies is removed.
-func (s *simulation) checkLateWrites(setHook func(storeFile func(*mockPeer))) error {
+// error if one of those copies is removed. Unless expectsWrite is set, the holders may refuse every write.
+func (s *simulation) checkLateWrites(expectsWrite bool, setHook func(storeFile func(*mockPeer))) error {
 	time.Sleep(time.Minute) // The inventories of the term's start end. The clock is virtual.
 	file := s.uploadPastFullHolders()
 	var latePeerIDs []uint64
@@ -24,7 +22,7 @@ func (s *simulation) checkLateWrites(setHook func(storeFile func(*mockPeer))) er
 	})
 	time.Sleep(policyHour)
 	copies := s.listDiskCopies(file)
-	if len(latePeerIDs) == 0 || len(copies) < 3 {
+	if expectsWrite && len(latePeerIDs) == 0 || len(copies) < 3 {
 		s.t.Fatalf("peers %v wrote late, and %v have the file; expected some, and at least 3", latePeerIDs, copies)
 	}
 	if len(copies) != 3+len(latePeerIDs) {
@@ -36,18 +34,31 @@ func (s *simulation) checkLateWrites(setHook func(storeFile func(*mockPeer))) er
 // A holder that resumes answers the inventory and the upload's write in either order.
 func TestLateWriteToUnusedSlotIsKept(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
-		s.require(s.checkLateWrites(func(storeFile func(*mockPeer)) { s.onInventory = storeFile }))
+		s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onInventory = storeFile }))
 	})
 }
 
 func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
-	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
-		symptom := s.checkLateWrites(func(storeFile func(*mockPeer)) {
-			s.onRemove = func(peer *mockPeer) error {
-				storeFile(peer)
-				return nil
-			}
+	t.Run("before the fence", func(t *testing.T) {
+		runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+			s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onFence = storeFile }))
 		})
-		testutil.ExpectFailure(s.t, "a copy that arrives just before the eviction of its unused slot is removed", symptom)
+	})
+	t.Run("before the removal order", func(t *testing.T) {
+		runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+			orderCount := 0
+			s.require(s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
+				s.onRemove = func(peer *mockPeer) error {
+					orderCount++
+					storeFile(peer)
+					return nil
+				}
+			}))
+			s.withLock(func() {
+				if orderCount == 0 {
+					s.t.Error("no unused slot was evicted")
+				}
+			})
+		})
 	})
 }

@@ -199,6 +199,8 @@ type mockNetwork struct {
 	onDrop func(peer *mockPeer, volumeID uint64)
 	// onRemove is called with the mutex held before files are removed. Its error fails the order.
 	onRemove func(peer *mockPeer) error
+	// onFence is called with the mutex held before empty slots are fenced.
+	onFence func(peer *mockPeer)
 	// onInventory is called with the mutex held after a peer has listed its volumes.
 	onInventory func(peer *mockPeer)
 	// onBatch is called with the mutex held when a gateway begins to copy files.
@@ -214,7 +216,7 @@ func newMockNetwork(reportCopies func([]*wire.CopyReport)) *mockNetwork {
 	}
 }
 
-// registerFile records the file that a generation belongs to. The mutex must be held, as for the next six methods.
+// registerFile records the file that a generation belongs to. The mutex must be held, as for the next seven methods.
 func (n *mockNetwork) registerFile(volumeID uint64, file *wire.FileEntry) {
 	fileID := string(file.FileId)
 	if n.fileGenerations[fileID] == nil {
@@ -262,6 +264,18 @@ func (n *mockNetwork) addCopy(peer *mockPeer, volumeID uint64, placement uint32,
 	}
 	n.observer.observeRequest(peer)
 	return true
+}
+
+func (n *mockNetwork) fenceFiles(peer *mockPeer, request *wire.RemoveRequest) {
+	if n.onFence != nil {
+		n.onFence(peer)
+	}
+	pack := peer.getPack(request.VolumeId)
+	for _, file := range request.FencedFiles {
+		if generations := n.listFileGenerations(request.VolumeId, file.Generation); pack.files.Intersect(generations).IsEmpty() {
+			pack.removeFile(request.Placement, file.Generation, generations)
+		}
+	}
 }
 
 func (n *mockNetwork) activateFiles(peer *mockPeer, volumeID uint64, placement uint32) error {
@@ -510,6 +524,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			if err := n.onRemove(peer); err != nil {
 				return nil, err
 			}
+		}
+		if len(request.FencedFiles) > 0 && !peer.isFirstRelease {
+			n.fenceFiles(peer, request)
 		}
 		var surplusPlacement uint32
 		if request.Surplus {

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
@@ -49,7 +50,8 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 // lateWriteDelay lets a holder that has just resumed store the writes that waited beside its inventory.
 const lateWriteDelay = time.Second
 
-// evictUnusedSlots asks each holder first, so that a copy that is not on record is kept. Unless a repair waits, it asks twice.
+// evictUnusedSlots fences each holder's slots and then takes its inventory, so that a late write is either refused or
+// recorded. A peer of an earlier release ignores the fence, so unless a repair waits, an earlier inventory and a delay come first.
 func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots, isUrgent bool) (err error) {
 	if len(slots) > 0 && !isUrgent {
 		for _, unused := range slots {
@@ -58,15 +60,42 @@ func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, s
 		syncutil.Sleep(ctx, lateWriteDelay)
 	}
 	for _, unused := range slots {
-		evictionErr := l.takeInventory(ctx, unused.holder.PeerID, []uint64{volume.ID})
-		if evictionErr == nil || errors.Is(evictionErr, errFalseInventory) {
-			// The command is rejected if no file is left.
-			idle := unused.files.Subtract(l.listWrittenFiles(volume.ID, unused.files, uploadTimeout))
-			evictionErr = l.evictEmptySlots(ctx, volume.ID, unused.holder.Placement, idle)
-		}
-		err = errors.Join(err, evictionErr)
+		err = errors.Join(err, l.evictHolderSlots(ctx, volume.ID, unused))
 	}
 	return err
+}
+
+func (l *Leader) evictHolderSlots(ctx context.Context, volumeID uint64, unused unusedSlots) error {
+	selectIdleFiles := func(files seqset.Set) seqset.Set {
+		return files.Subtract(l.listWrittenFiles(volumeID, files, uploadTimeout))
+	}
+	fenced := selectIdleFiles(unused.files)
+	if err := l.fenceEmptySlots(ctx, volumeID, unused.holder, fenced); err != nil {
+		return err
+	}
+	if err := l.takeInventory(ctx, unused.holder.PeerID, []uint64{volumeID}); err != nil && !errors.Is(err, errFalseInventory) {
+		return err
+	}
+	// The command is rejected if no file is left.
+	return l.evictEmptySlots(ctx, volumeID, unused.holder.Placement, selectIdleFiles(fenced))
+}
+
+// fenceEmptySlots makes a holder refuse, under its placement number, those of generations of which it has no bytes.
+// If no eviction follows, a transfer to such a slot is refused until the slot counts as unused again.
+func (l *Leader) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *catalog.Holder, generations seqset.Set) error {
+	for !generations.IsEmpty() {
+		files, batch, err := l.readManifest(volumeID, generations, maxRemovalFiles, unlimitedBytes)
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
+		if cancel(); err != nil {
+			return fmt.Errorf("fence %d slots of volume %016x on peer %016x: %w: %w", len(files), volumeID, holder.PeerID, errOrderFailed, err)
+		}
+		generations = generations.Subtract(batch)
+	}
+	return nil
 }
 
 // canEvictUnusedSlots is false while an eviction would cancel the copies that are owed.
