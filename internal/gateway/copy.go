@@ -131,7 +131,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		return err
 	}
 	refresher := &writeRefresher{writer: writer}
-	progress := health.NewFileProgress(countParts(size))
+	progress := health.NewFileProgress(countParts(size), request.IsUrgent)
 	if writer != nil && countParts(size) > 1 {
 		refreshContext, cancel := context.WithCancel(ctx)
 		var refreshes sync.WaitGroup

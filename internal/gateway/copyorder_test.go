@@ -2,17 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {
-	var symptom error
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const smallFileCount, partTime = 70, 8 * time.Second
 		c.peers[1].downlink.Store(wire.PartSize / 8)
@@ -30,11 +27,11 @@ func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {
 		time.Sleep(3 * partTime) // The clock is virtual.
 		ctx, cancel := context.WithTimeout(t.Context(), smallFileCount*partTime/2)
 		defer cancel()
-		if !copyTestFiles(ctx, g, 1, 2, file) {
-			symptom = errors.New("the file waited for the smaller ones")
+		repair := &wire.CopyFilesRequest{VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, IsUrgent: true}
+		if response, err := g.copyFiles(ctx, repair); err != nil || response.Failure != "" {
+			t.Errorf("the urgent file waited for the smaller ones: %v, %v", response, err)
 		}
 		jobs.Wait()
 		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
 	})
-	testutil.ExpectFailure(t, "a slow destination gets every smaller file first", symptom)
 }

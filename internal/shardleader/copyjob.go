@@ -37,6 +37,8 @@ type copyJob struct {
 	destination   catalog.Holder
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
+	// isUrgent is set if some of files were below floor at the start.
+	isUrgent bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
 	lacking atomic.Pointer[seqset.Set]
 
@@ -153,6 +155,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
+		IsUrgent: job.isUrgent,
 	})
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
 		l.maintenance.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)

@@ -149,6 +149,7 @@ func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *v
 	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
 		return false
 	}
+	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty()
 	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
 	isStarted := !m.mayBeDropped(state, job) && m.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {

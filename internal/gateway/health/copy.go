@@ -46,25 +46,33 @@ type CopyReservation struct {
 	expiry *time.Timer
 }
 
-// sizeClassCount covers the default limit of a file's size.
-const sizeClassCount = 16
+const (
+	// sizeClassCount covers the default limit of a file's size.
+	sizeClassCount = 16
+	// rankCount has each size class for urgent files, and then for the others.
+	rankCount = 2 * sizeClassCount
+)
 
 // FileProgress is shared by the parts of one file that is being copied.
 type FileProgress struct {
-	// sizeClass grows with the logarithm of the file's size.
-	sizeClass int
-	hasBegun  atomic.Bool
+	// rank grows with the logarithm of the file's size, and is lower for every urgent file than for any other.
+	rank     int
+	hasBegun atomic.Bool
 }
 
 // NewFileProgress returns the progress of a file that has not begun.
-func NewFileProgress(partCount int64) *FileProgress {
-	return &FileProgress{sizeClass: min(bits.Len64(uint64(partCount)), sizeClassCount-1)}
+func NewFileProgress(partCount int64, isUrgent bool) *FileProgress {
+	rank := min(bits.Len64(uint64(partCount)), sizeClassCount-1)
+	if !isUrgent {
+		rank += sizeClassCount
+	}
+	return &FileProgress{rank: rank}
 }
 
-// hasSmallerWaiter reports whether a part waits whose file is of a class below sizeClass.
-func (p *Peer) hasSmallerWaiter(sizeClass int) bool {
-	for class := range sizeClass {
-		if p.waiterCounts[class].Load() > 0 {
+// hasPrecedingWaiter reports whether a part waits whose file ranks below rank.
+func (p *Peer) hasPrecedingWaiter(rank int) bool {
+	for lowerRank := range rank {
+		if p.waiterCounts[lowerRank].Load() > 0 {
 			return true
 		}
 	}
@@ -72,13 +80,13 @@ func (p *Peer) hasSmallerWaiter(sizeClass int) bool {
 }
 
 // ReserveCopyBacklog waits until a part of length bytes may be read from source for the peer. The caller must call Release.
-// A slow peer gets smaller files first, and one file of each size class at a time, because each partial write that waits
-// must be refreshed.
+// A slow peer gets urgent files first, then smaller ones, and one file of each rank at a time, because each partial write
+// that waits must be refreshed.
 func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64, file *FileProgress) (*CopyReservation, error) {
-	continuationCount, isContinuation := &p.continuationCounts[file.sizeClass], false
-	p.waiterCounts[file.sizeClass].Add(1)
+	continuationCount, isContinuation := &p.continuationCounts[file.rank], false
+	p.waiterCounts[file.rank].Add(1)
 	defer func() {
-		if p.waiterCounts[file.sizeClass].Add(-1); isContinuation {
+		if p.waiterCounts[file.rank].Add(-1); isContinuation {
 			continuationCount.Add(-1)
 		}
 	}()
@@ -91,7 +99,7 @@ func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int6
 		if !p.DestinationPace.isFast() {
 			limit = wire.PartSize / 2 // One part exceeds it.
 		}
-		if p.DestinationPace.IsSlow() && (p.hasSmallerWaiter(file.sizeClass) || !isContinuation && continuationCount.Load() > 0) {
+		if p.DestinationPace.IsSlow() && (p.hasPrecedingWaiter(file.rank) || !isContinuation && continuationCount.Load() > 0) {
 			limit = 0
 		}
 		if backlog < limit && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {

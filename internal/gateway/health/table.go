@@ -115,9 +115,9 @@ type Peer struct {
 	copyWindow *semaphore.Weighted
 	// copyBacklog is the bytes of the reservations for background writes.
 	copyBacklog atomic.Int64
-	// waiterCounts has, by size class, the number of parts that wait for a reservation, and continuationCounts of those
+	// waiterCounts has, by rank, the number of parts that wait for a reservation, and continuationCounts of those
 	// among them whose files have had one.
-	waiterCounts, continuationCounts [sizeClassCount]atomic.Int32
+	waiterCounts, continuationCounts [rankCount]atomic.Int32
 	// SourcePace and DestinationPace describe the peer's background reads and writes.
 	SourcePace, DestinationPace CopyPace
 	// slowUntil is nil unless the peer has been a slow source.
