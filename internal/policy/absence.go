@@ -8,6 +8,11 @@ import (
 // GetAbsence returns the observed time for which the peer has been offline since it was last online.
 func (p *Population) GetAbsence(index PeerIndex) time.Duration { return p.getAbsence(index) }
 
+// GetChangeTime returns when the peer's presence last changed, and whether it was ever online.
+func (p *Population) GetChangeTime(index PeerIndex) (changeTime time.Duration, hasBeenOnline bool) {
+	return p.statuses[index].changedAt, p.peers[index].hasBeenOnline
+}
+
 // SetAbsence replaces the absence of a peer that is not online.
 func (p *Population) SetAbsence(index PeerIndex, absence time.Duration) {
 	p.recordHistory(index)

@@ -31,6 +31,8 @@ type partition struct {
 	peerCount, minPeerCount int
 	// Until windowEnd, which is zero afterwards, peers are added, and are Unknown whatever their number.
 	windowEnd, end time.Time
+	// candidates is the argument of ResumePartition, until the view knows which of those peers are absent.
+	candidates map[uint64]time.Time
 }
 
 func (p *partition) addPeer(peerID uint64) {
@@ -104,6 +106,10 @@ func (v *View) reviewLostGateways() {
 		}
 		p := g.partition.Load()
 		if p == nil {
+			continue
+		}
+		if p.candidates != nil {
+			v.reviewResumedPartition(g, p)
 			continue
 		}
 		// A view without online peers cannot tell which of them vanished with this gateway, and which left later.

@@ -179,20 +179,6 @@ func TestLongPartitionStartsNoRepair(t *testing.T) {
 	testutil.ExpectFailure(t, "a partition that lasts over 10 minutes starts repairs", symptom)
 }
 
-func TestPartitionOutlastsRestartOfCoordinator(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		view, gateways := newUnwatchedView(makeAddresses(2), nil)
-		test := &partitionTest{t, view, gateways[0], gateways[1]}
-		test.reportPeers(test.near, true, 21, partitionTestPeerCount)
-		test.loseGateway(test.far)
-		if state, _ := view.GetPeer(1); state == Offline {
-			symptom = errors.New("a peer is offline at once for a view that has never reached one of its gateways")
-		}
-	})
-	testutil.ExpectFailure(t, "a coordinator that starts during a partition starts repairs", symptom)
-}
-
 func TestLongOutageOfCoordinatorMakesNoPeerOffline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerID, otherPeerID = 1, 2

@@ -51,10 +51,11 @@ type gateway struct {
 	done         chan struct{}
 	// partition is nil unless peers may be cut off together with this gateway.
 	partition atomic.Pointer[partition]
-	// isLongLost is set once the loss no longer explains a peer's absence. View.updateMutex guards the next two fields.
+	// isLongLost is set once the loss no longer explains a peer's absence. View.updateMutex guards the next three fields.
 	isLongLost atomic.Bool
 	lossTime   time.Time
 	isRefusing bool
+	wasReached bool
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -154,6 +155,7 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		v.settledLinkCount += len(g.peerIDs)
 	}
 
+	g.wasReached = g.wasReached || next != observationLost
 	if next == observationLost && previous != next {
 		if g.lossTime, g.isRefusing = time.Now(), false; previous != observationPending {
 			v.openPartitionWindow(g)

@@ -14,9 +14,10 @@ import (
 
 type onlineSource struct{}
 
-func (onlineSource) GetObservationVersion() uint64 { return 1 }
-func (onlineSource) IsBehindPartition(uint64) bool { return false }
-func (onlineSource) ListOnlinePeers() []uint64     { return []uint64{1} }
+func (onlineSource) GetObservationVersion() uint64        { return 1 }
+func (onlineSource) IsBehindPartition(uint64) bool        { return false }
+func (onlineSource) ResumePartition(map[uint64]time.Time) {}
+func (onlineSource) ListOnlinePeers() []uint64            { return []uint64{1} }
 func (onlineSource) GetPeer(uint64) (presence.State, *wire.PeerPresence) {
 	return presence.Online, &wire.PeerPresence{}
 }

@@ -58,6 +58,7 @@ func (p *Peer) IsPresumedReachable() bool { return p.IsOnline() || p.State == po
 type Source interface {
 	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
 	IsBehindPartition(peerID uint64) bool
+	ResumePartition(onlineTimes map[uint64]time.Time)
 	GetObservationVersion() uint64
 	ListOnlinePeers() []uint64
 }
@@ -122,6 +123,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 	r.clock = newClock(getClock, r.table.Now)
 	r.advance(r.clock.getTime())
 	r.openGap()
+	source.ResumePartition(r.listOnlineTimes())
 	r.refreshAll()
 	r.rankStablePeers()
 	return r, nil

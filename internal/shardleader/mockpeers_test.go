@@ -386,6 +386,8 @@ func (n *mockNetwork) IsBehindPartition(peerID uint64) (isPartitioned bool) {
 	return isPartitioned
 }
 
+func (n *mockNetwork) ResumePartition(map[uint64]time.Time) {}
+
 func (n *mockNetwork) GetObservationVersion() (version uint64) {
 	n.withLock(func() { version = n.observationVersion })
 	return version
