@@ -1,16 +1,17 @@
 # A copy that arrived late was evicted below the limit
 
-**Found by** `make check`, seed 3: three violations of `no-deletion`.
+**Found by** `make check`, seeds 3 and 13: violations of `no-deletion`.
 
 **Symptom.** A holder was paused during an upload, which went on with another. When it resumed, it stored the file, and removed it within 0.3 s. The file kept its three other copies.
 
 **Cause.** By the history and the code, the leader took the holder's slot for unused. Its inventory had waited beside the write, and was answered first.
 
-**Fix.** Unless a repair waits for the slot, the leader takes a second inventory a second after the first.
+**Fix.** The leader fences the slot before the inventory: the peer keeps the files that it has, and durably refuses the others under that placement. A late write is thus either in the inventory, which cancels the eviction, or refused.
 
-**What remains.** A write that ends between the last inventory and the eviction's order is still removed, after another copy was verified. Closing that needs a peer that refuses the order, as it does a drop
-(`TestWriteJustBeforeEvictionOfItsSlotIsKept`).
+**Failed attempts.** A second inventory a second after the first left a shorter race. It stays for peers of an earlier release, which ignore the fence. A removal order that the peer can refuse was
+rejected: the catalog's eviction is final, so undoing it needs a new command and a fence for the delayed orders.
 
-**Test.** `TestLateWriteToUnusedSlotIsKept`.
+**Tests.** `TestWriteJustBeforeEvictionOfItsSlotIsKept`, `TestLateWriteToUnusedSlotIsKept`, `TestFenceKeepsCopiesAndRefusesOtherWrites`, `TestWriteBesideFenceIsRefusedOrKept`.
 
-**Cost.** One more inventory of the volume, and a second until the slot is free.
+**Cost.** One more order and one more inventory, and a second until the slot is free. If the leader stops between the fence and the eviction, the peer refuses that file until the next leader evicts the slot.
+A peer of an earlier release can still lose such a surplus copy.

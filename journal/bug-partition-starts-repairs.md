@@ -25,9 +25,12 @@ for any length of time. Waiting leaves files with one copy in the second case, a
 starts repairs, within the slots. After a further `departure_timeout` the peers expire, and their files can pass the copy limit until they are reconciled. There is no wait
 if a firewall answers with refusals, or if the partition begins while the far gateway is down or no peer is online.
 
-A model tester also showed that a coordinator which restarts during a partition starts the repairs, because the set is only in memory. Taking it from the uptime history was not attempted.
+The copy limit cannot be kept either. Take a file whose slots are all taken, with one copy on the near side and the others behind the silence, after `departure_timeout`. If the far site is
+destroyed, its peers are expired, and the file must be repaired into their slots, or it stays at one copy for good. If the site is only cut off, the same repair passes the limit. The coordinator
+has received the same packets in both cases, so every rule breaks one of the two promises. The loss of a last copy is permanent, and an excess ends when the peers return, so it repairs.
+A holder is expired only when a write needs its slot. A [restart](bug-restart-forgets-partition.md) does not change the wait.
 
 **Tests.** `TestPeersBehindPartitionAreUnknown`, `TestPeersThatVanishWithGatewayAreUnknown`, `TestPartitionEnds`, `TestPartitionPostponesRepairButNoRelease`.
-`TestLongPartitionStartsNoRepair` and `TestPartitionOutlastsRestartOfCoordinator` are expected failures.
+`TestLongPartitionStartsNoRepair` is an expected failure.
 
 **Cost.** After the silent loss of a gateway and a quarter of the peers, repairs start up to 10 minutes later. With fewer peers, they start six heartbeat intervals later.
