@@ -43,6 +43,8 @@ type copyJob struct {
 	abort             context.CancelFunc
 	transferredBytes  atomic.Int64
 	isDestinationFull atomic.Bool
+	// readingPartCount counts the parts that the destination has room for, and that have not been read.
+	readingPartCount atomic.Int32
 	// sourceFailures holds, by source index, the error of a source that is unreachable.
 	sourceFailures []atomic.Pointer[error]
 
@@ -72,6 +74,10 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 		gateway: g, shard: shards[shardIndex], request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
 	}
+	var monitor sync.WaitGroup
+	if request.AbandonsSlowDestination {
+		monitor.Go(func() { job.abandonSlowDestination(ctx) })
+	}
 
 	var files errgroup.Group
 	files.SetLimit(copyFileWindow)
@@ -89,6 +95,8 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 		})
 	}
 	_ = files.Wait() // Failures are in job.failure.
+	cancel()
+	monitor.Wait()
 
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
 	answer.DamagedGenerations = []byte(seqset.Of(job.damaged...))
@@ -159,6 +167,9 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 				defer g.slowDestinationBuffers.Release(length)
 			}
 		}
+		j.readingPartCount.Add(1)
+		finishRead := sync.OnceFunc(func() { j.readingPartCount.Add(-1) })
+		defer finishRead()
 		releaseWindow, err := source.AcquireCopyWindow(ctx, length)
 		if err != nil {
 			return err
@@ -177,6 +188,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		defer g.copyBuffers.Release(length)
 		sealed, err := j.readChunks(ctx, cipher, file, chunks)
 		releaseWindow()
+		finishRead()
 		reservation.Confirm()
 		if err == nil && digest != nil {
 			var plain []byte

@@ -39,6 +39,8 @@ type copyJob struct {
 	samplesChunk bool
 	// isUrgent is set if some of files were below floor at the start.
 	isUrgent bool
+	// abandonsSlowDestination makes a gateway report a slow destination as full.
+	abandonsSlowDestination bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
 	lacking atomic.Pointer[seqset.Set]
 
@@ -155,7 +157,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
-		IsUrgent: job.isUrgent,
+		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
 	})
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
 		l.maintenance.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)

@@ -113,11 +113,18 @@ func (s *volumeState) areOwedCopiesOverdue() bool {
 	return s.getOverdueDestination() != 0 || s.work != nil && s.work.isUrgentOverdue
 }
 
-// hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation.
-func (m *maintenance) hasOutsideDestination(state *volumeState, generation uint64) bool {
+// hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation, other than excludedID.
+func (m *maintenance) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
 	return m.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(m.peerList, func(peer *peerState) bool {
-		return peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID)
+		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID)
 	})
+}
+
+// canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after any
+// destination of the volume has failed persistently, so that the next transfer ends even if every peer is slow.
+func (m *maintenance) canAbandonDestination(state *volumeState, job *copyJob) bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(state.failedDestinations)), destinationFailure.isPersistent) &&
+		m.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
 }
 
 // noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies

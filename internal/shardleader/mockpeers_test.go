@@ -578,6 +578,20 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 	return mux, nil
 }
 
+// mockAbandonmentTime is how long a gateway observes a slow destination.
+const mockAbandonmentTime = 30 * time.Second
+
+func (n *mockNetwork) isAbandoned(request *wire.CopyFilesRequest) (isAbandoned bool) {
+	if request.AbandonsSlowDestination {
+		n.withLock(func() {
+			downlink, uplink := n.peers[request.DestinationPeerId-1].downlink, n.peers[request.SourcePeerIds[0]-1].uplink
+			isSlow := downlink > 0 && downlink < wire.PartSize/4 && (uplink == 0 || uplink > 3*downlink)
+			isAbandoned = isSlow && sumSealedSizes(request.Files) > downlink*int64(mockAbandonmentTime/time.Second)
+		})
+	}
+	return isAbandoned
+}
+
 func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
 	if request.DestinationPeerId != 0 {
 		n.withLock(func() {
@@ -591,6 +605,12 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 	}
 	if n.blockIf(ctx, request.SourcePeerIds[0], func(peer *mockPeer) bool { return peer.blocksCopies }) {
 		return nil, ctx.Err()
+	}
+	if n.isAbandoned(request) {
+		if !syncutil.Sleep(ctx, mockAbandonmentTime) {
+			return nil, ctx.Err()
+		}
+		return &wire.CopyFilesResponse{Failure: "the destination is slow", IsDestinationFull: true, TransferredBytes: wire.PartSize}, nil
 	}
 	duration := mockBatchTime
 	n.withLock(func() {

@@ -171,7 +171,7 @@ func (m *maintenance) describeFile(state *volumeState, generation uint64) policy
 		}
 		// The holders of overdue owed copies may all be on slow links, so they are the last choice.
 		isOverdue := state.getOverdueDestination() == holder.PeerID ||
-			state.areOwedCopiesOverdue() && holder.Owed.Contains(generation) && m.hasOutsideDestination(state, generation)
+			state.areOwedCopiesOverdue() && holder.Owed.Contains(generation) && m.hasOutsideDestination(state, generation, 0)
 		if isOverdue || state.isFailedDestination(holder.PeerID) || !m.listReceivableFiles(volume, &holder).Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
@@ -197,6 +197,7 @@ func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer,
 	}
 	others := slices.DeleteFunc(m.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
+	job.abandonsSlowDestination = m.canAbandonDestination(state, job)
 	isStarted := m.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return m.repair(ctx, job) }, func(error) {
 		work.repair = nil
 		m.plan(func(*roster.Table) { m.planner.FinishTransfer(transfer) })

@@ -1,14 +1,12 @@
 package shardleader
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -37,7 +35,6 @@ func TestSlowDeliveryOfOwedCopyDoesNotBlockRepair(t *testing.T) {
 }
 
 func TestRepairToSlowDownlinkDoesNotBlockAnother(t *testing.T) {
-	var symptom error
 	runSimulation(t, layout{12, 12, 3, 4}, func(s *simulation) {
 		file := s.uploadFiles(1, largeFileSize)[0]
 		s.withLock(func() {
@@ -48,14 +45,33 @@ func TestRepairToSlowDownlinkDoesNotBlockAnother(t *testing.T) {
 		s.setOnline(false, s.listDiskCopies(file)[1:]...)
 		time.Sleep(3 * time.Minute)
 		if len(s.listReadableCopies(file)) == 1 {
-			symptom = errors.New("the file has one copy after 3 minutes, beside eight idle peers")
+			s.t.Error("the file has one copy after 3 minutes, beside eight idle peers")
 		}
 		time.Sleep(15 * time.Minute)
 		if copies := s.listReadableCopies(file); len(copies) != 3 {
 			s.t.Fatalf("the file is readable on %v; expected exactly floor copies", copies)
 		}
 	})
-	testutil.ExpectFailure(t, "a repair to a slow downlink delays the next repair of its volume", symptom)
+}
+
+func TestRepairAbandonsAtMostOneSlowDestination(t *testing.T) {
+	for peerCount, expectedBatchCount := range map[int]int{4: 1, 12: 2} {
+		t.Run(fmt.Sprint(peerCount, " peers"), func(t *testing.T) {
+			runSimulation(t, layout{peerCount, peerCount, 3, 4}, func(s *simulation) {
+				file, batchCount := s.uploadFiles(1, largeFileSize)[0], 0
+				s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, s.ListOnlinePeers()...)
+				s.withLock(func() { s.onBatch = func(*wire.CopyFilesRequest) { batchCount++ } })
+				s.setOnline(false, s.listDiskCopies(file)[0])
+				time.Sleep(16 * time.Minute)
+				s.requireReadable(3, file)
+				s.withLock(func() {
+					if batchCount != expectedBatchCount {
+						s.t.Errorf("the repair took %d batches; expected %d", batchCount, expectedBatchCount)
+					}
+				})
+			})
+		})
+	}
 }
 
 // storeWithOwedCopies returns a file with three copies, its holders, and the holders that are owed it.

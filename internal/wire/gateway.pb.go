@@ -311,9 +311,11 @@ type CopyFilesRequest struct {
 	// Without a destination, true verifies one random chunk of each file. Release 1 verifies all.
 	SamplesChunk bool `protobuf:"varint,41,opt,name=samples_chunk,json=samplesChunk,proto3" json:"samples_chunk,omitempty"`
 	// Some of the files are below floor, so a slow destination gets them before those of other requests.
-	IsUrgent      bool `protobuf:"varint,42,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,42,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// Another peer could take the files, so the gateway ends the request with is_destination_full if the destination is slow.
+	AbandonsSlowDestination bool `protobuf:"varint,43,opt,name=abandons_slow_destination,json=abandonsSlowDestination,proto3" json:"abandons_slow_destination,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -409,6 +411,13 @@ func (x *CopyFilesRequest) GetIsUrgent() bool {
 	return false
 }
 
+func (x *CopyFilesRequest) GetAbandonsSlowDestination() bool {
+	if x != nil {
+		return x.AbandonsSlowDestination
+	}
+	return false
+}
+
 type CopyFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set of the generations that were verified and, with a destination, synced there.
@@ -417,7 +426,7 @@ type CopyFilesResponse struct {
 	TransferredBytes int64 `protobuf:"varint,2,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The first failure; empty when every file succeeded.
 	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	// The destination refused a file for lack of space.
+	// The destination refused a file for lack of space, or was abandoned.
 	IsDestinationFull bool `protobuf:"varint,4,opt,name=is_destination_full,json=isDestinationFull,proto3" json:"is_destination_full,omitempty"`
 	// Without a destination, a seqset.Set of the generations that the first source lacks or has damaged. Any other
 	// failure shows nothing about the copy.
@@ -815,7 +824,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xd8\x02\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x94\x03\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -825,7 +834,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x06staged\x18\x06 \x01(\bR\x06staged\x12'\n" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
 	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
-	"\tis_urgent\x18* \x01(\bR\bisUrgent\"\xde\x02\n" +
+	"\tis_urgent\x18* \x01(\bR\bisUrgent\x12:\n" +
+	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\"\xde\x02\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +

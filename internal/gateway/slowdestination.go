@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+const (
+	// A destination is slow if its job has read under slowDestinationBytes, which is 2 Mbit/s, after slowDestinationSampleCount
+	// samples, and waited for a source or the gateway's buffers in at most a quarter of them.
+	slowDestinationSampleInterval = 100 * time.Millisecond
+	slowDestinationSampleCount    = 300
+	slowDestinationBytes          = 15 * wire.PartSize / 2
+)
+
+// abandonSlowDestination ends the job if its destination is slow. It decides once, so it discards at most slowDestinationBytes.
+func (j *copyJob) abandonSlowDestination(ctx context.Context) {
+	start, readingSampleCount := time.Now(), 0
+	for range slowDestinationSampleCount {
+		if !syncutil.Sleep(ctx, slowDestinationSampleInterval) {
+			return
+		}
+		if j.readingPartCount.Load() > 0 {
+			readingSampleCount++
+		}
+	}
+	transferredBytes := j.transferredBytes.Load()
+	if transferredBytes >= slowDestinationBytes || readingSampleCount > slowDestinationSampleCount/4 {
+		return
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.isDestinationFull.Store(true)
+	j.failure = fmt.Errorf("destination %016x took at most %d bytes in %v", j.request.DestinationPeerId, transferredBytes, time.Since(start).Round(time.Second))
+	j.abort()
+}
