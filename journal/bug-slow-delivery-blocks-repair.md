@@ -12,9 +12,8 @@ destination. The slow transfer goes on, because cancelling it would discard a la
 A second model tester found two gaps. Owed copies that waited behind 64 slow deliveries never became overdue, so the minute now also runs from when a file below `floor` is owed.
 Fast holders that were owed the file were excluded even if no other peer could take it, and are now the last choice.
 
-**Still open.** A repair that is itself slow delays the next one. The leader does not know whether the source or the destination is the cause. It is usually the source, and a second transfer would then double the time for which the file has one copy.
+A repair that is itself slow has [its own entry](bug-slow-repair-destination.md).
 
 **Tests.** `TestSlowDeliveryOfOwedCopyDoesNotBlockRepair`, `TestOwedCopiesThatWaitForTaskSlotDoNotBlockRepair`, `TestRepairBesideSlowDeliveryUsesOwedHoldersIfNoOtherPeerExists`.
-`TestRepairToSlowDownlinkDoesNotBlockAnother` is an expected failure.
 
 **Cost.** A file below `floor` can be repaired although an owed copy would have arrived later. Both transfers may share one source.
