@@ -29,16 +29,24 @@ func (t *computerTable) getEffectiveSpec(index policy.PeerIndex, isApplied bool)
 	return spec
 }
 
-// hasRequiredGroups reports whether the computers' labels span the groups that an upload needs.
-func (t *computerTable) hasRequiredGroups() bool {
+// listGroups returns the labels of the computers other than excludedID, up to the number of groups that an upload needs.
+func (t *computerTable) listGroups(excludedID uint64) map[policy.PeerSpec]bool {
 	groups := map[policy.PeerSpec]bool{}
 	for index := 0; index < len(t.specs) && len(groups) < policy.RequiredGroupCount; index++ {
-		if t.specs[index] != nil {
-			spec := t.getEffectiveSpec(policy.PeerIndex(index), true)
-			groups[policy.PeerSpec{TimeZoneMinutes: spec.TimeZoneMinutes, HasTimeZone: spec.HasTimeZone, Network: strings.ToLower(spec.Network)}] = true
+		if t.specs[index] != nil && (excludedID == 0 || t.specs[index].ComputerId != excludedID) {
+			groups[getLabels(t.getEffectiveSpec(policy.PeerIndex(index), true))] = true
 		}
 	}
-	return len(groups) == policy.RequiredGroupCount
+	return groups
+}
+
+func getLabels(spec policy.PeerSpec) policy.PeerSpec {
+	return policy.PeerSpec{TimeZoneMinutes: spec.TimeZoneMinutes, HasTimeZone: spec.HasTimeZone, Network: strings.ToLower(spec.Network)}
+}
+
+// hasRequiredGroups reports whether the computers' labels span the groups that an upload needs.
+func (t *computerTable) hasRequiredGroups() bool {
+	return len(t.listGroups(0)) == policy.RequiredGroupCount
 }
 
 // declarePeer passes a new declaration to the population, for the peer and for those whose labels it changes.
@@ -67,6 +75,25 @@ func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
 func (r *Roster) promoteOnlinePeer(computerID uint64) {
 	peers := r.computers.peers[computerID]
 	if position := slices.IndexFunc(peers, func(index policy.PeerIndex) bool { return r.table.Peers[index].IsOnline() }); position > 0 {
+		peers[0], peers[position] = peers[position], peers[0]
+		r.applyLabels(slices.Clone(peers))
+	}
+	if !r.computers.isApplied && len(peers) > 1 && len(r.computers.specs)-len(peers) >= policy.RequiredGroupCount-1 {
+		r.promoteMissingGroup(computerID)
+	}
+}
+
+// promoteMissingGroup takes a computer's labels from an online peer whose group is the one that the computers lack.
+// Otherwise the order in which its peers went offline would decide whether they count as one computer.
+func (r *Roster) promoteMissingGroup(computerID uint64) {
+	t := &r.computers
+	peers, groups := t.peers[computerID], t.listGroups(computerID)
+	if len(groups) != policy.RequiredGroupCount-1 {
+		return
+	}
+	if position := slices.IndexFunc(peers, func(index policy.PeerIndex) bool {
+		return r.table.Peers[index].IsOnline() && !groups[getLabels(convertSpec(t.specs[index]))]
+	}); position > 0 {
 		peers[0], peers[position] = peers[position], peers[0]
 		r.applyLabels(slices.Clone(peers))
 	}

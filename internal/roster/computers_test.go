@@ -51,3 +51,34 @@ func TestComputerHasTheLabelsOfItsOnlinePeer(t *testing.T) {
 		}
 	}
 }
+
+func TestReturnOfPeerRestoresItsComputersGroup(t *testing.T) {
+	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
+	r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	setPresence := func(peerID uint64, observed policy.Presence) {
+		peer := *r.table.Find(peerID)
+		population.Observe(peer.Index, observed, 0)
+		r.publish(peer)
+	}
+	// Peers 1, 2 and 3 are one computer. With the labels of peer 2, the three computers have only two groups.
+	for index, label := range []int32{1, 2, 3, 2, 4} {
+		spec := &wire.PeerSpec{ComputerId: uint64(max(index, 2)), Network: fmt.Sprint("isp-", label), TimeZoneMinutes: new(60 * label)}
+		r.publish(r.putPeer(uint64(index+1), spec))
+		setPresence(uint64(index+1), policy.Online)
+	}
+	for _, change := range []struct {
+		offlineIDs []uint64
+		name       string
+	}{{[]uint64{1}, "peer 1"}, {[]uint64{1, 3}, "peers 1 and 3"}} {
+		for _, observed := range []policy.Presence{policy.Offline, policy.Online} {
+			for _, peerID := range change.offlineIDs {
+				setPresence(peerID, observed)
+			}
+		}
+		for peerID := uint64(2); peerID <= 3; peerID++ {
+			if group, expected := population.GetFactors(r.table.Find(peerID).Index).Group, population.GetFactors(0).Group; group != expected {
+				t.Errorf("after an absence of %s, peer %d has group %d; expected its computer's, %d", change.name, peerID, group, expected)
+			}
+		}
+	}
+}
