@@ -4,14 +4,17 @@
 
 **Cause.** A group was only what a peer declared, until an outage corrected it.
 
-**Fix.** A peer sends a digest of its host name and machine ID. The gateway combines it with the invitation and the address prefix into a computer ID, and the roster gives all peers
+**Fix.** A peer sends a digest of its host name and machine ID. The gateway combines it with the address prefix into a computer ID, and the roster gives all peers
 of a computer the labels of one. Computers behind one proxy or router stay distinct, which the address alone could not show.
 
 A model tester of this fix restarted a coordinator, after which a peer that was gone supplied its computer's labels. They now follow the online peers (`TestComputerHasTheLabelsOfItsOnlinePeer`).
 
+At first the invitation was part of every computer ID, so a volunteer with three personal invitations still supplied three groups (`TestOneComputerWithSeveralInvitationsIsOneComputer`).
+
 **Limits.** A cluster that would be left with fewer than three groups could acknowledge nothing, so there the declarations apply. That keeps the documented trial on one machine working.
-Separate invitations are the operator's statement that peers are separate, and local clusters rely on it (`TestOneComputerWithSeveralInvitationsIsOneChurnGroup`, an expected failure). A modified program can send any digest.
+`TestClusterOnOneComputerHasOneChurnGroup` shows that as an expected failure; a fix would refuse every upload of such a trial. On loopback and in the lab's address range, each invitation stands for a computer.
+A peer of an earlier release sends no digest, and a modified program can send any. An address alone cannot replace it, because all peers behind one proxy would be one group.
 
 **Tests.** `TestOneComputerIsOneChurnGroupWhateverItDeclares` and `TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible`.
 
-**Cost.** A test bed with one shared invitation and many peers on each of three or more machines has one group for each machine. Peers of earlier releases send no digest.
+**Cost.** A test bed with many peers on each of three or more machines has one group for each machine. Clones with the same host name and machine ID in one network are one group.

@@ -4,19 +4,34 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"net"
+	"net/netip"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
+// benchmarkPrefix is reserved for test networks by RFC 2544.
+var benchmarkPrefix = netip.MustParsePrefix("198.18.0.0/15")
+
+// computeComputerID returns 0 for a peer without computerDigest. Host names and machine IDs of cloned systems repeat, so they
+// identify a computer only within one network. On loopback and in test networks, each invitation stands for a computer.
+func computeComputerID(computerDigest, invitationID uint64, address net.Addr) uint64 {
+	if computerDigest == 0 {
+		return 0
+	}
+	addressAndPort, err := netip.ParseAddrPort(address.String())
+	if ip := addressAndPort.Addr().Unmap(); err == nil && !ip.IsLoopback() && !benchmarkPrefix.Contains(ip) {
+		invitationID = 0
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", computerDigest, invitationID, formatPrefix(address)))
+	return max(binary.BigEndian.Uint64(digest[:]), 1)
+}
+
 // addOrigin sets the fields of spec that the gateway derives from a peer's credentials and connection.
 func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn) error {
 	spec.InvitationTag = uint32(p.principal.InvitationID)
-	// Host names and machine IDs of cloned systems repeat, so they identify a computer only within one invitation and network.
-	if hello.ComputerDigest != 0 {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", hello.ComputerDigest, p.principal.InvitationID, formatPrefix(conn.RemoteAddr())))
-		spec.ComputerId = max(binary.BigEndian.Uint64(digest[:]), 1)
-	}
+	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr())
 	if len(hello.FormerCertificate) == 0 {
 		return nil
 	}

@@ -54,12 +54,12 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	waitForRefusal(c, 100, "churn groups")
 }
 
-// Local clusters depend on this behavior: each of their peers has a personal invitation.
-func TestOneComputerWithSeveralInvitationsIsOneChurnGroup(t *testing.T) {
+// Local clusters depend on this behavior.
+func TestClusterOnOneComputerHasOneChurnGroup(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 	var symptom error
 	if c.WaitForAnswer(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100)).StatusCode == http.StatusCreated {
 		symptom = errors.New("three processes on one computer supplied three churn groups")
 	}
-	testutil.ExpectFailure(t, "peers with different invitations are different churn groups, even on one computer", symptom)
+	testutil.ExpectFailure(t, "the declarations apply in a cluster whose computers span fewer than three churn groups", symptom)
 }
