@@ -1,10 +1,13 @@
-# Offline peers of an earlier release block a lone gateway
+# Offline peers of an earlier release blocked a lone gateway
 
 **Found by** a model tester, on real processes.
 
 **Symptom.** A gateway restarted while no other server ran. It refused reads with a credential although 7 of 10 peers answered, including all three that keep a record.
 
-**Cause.** A peer of an earlier release leaves the count of `hasQuorum` only when it answers.
+**Cause.** A peer of an earlier release left the count of `hasQuorum` only when it answered.
 
-**Still open.** A fix must store which recent peers keep a record, and count a peer that has upgraded since. It was not attempted.
-`TestOfflinePeersOfEarlierReleaseDoNotPreventQuorum` in `internal/gatewayd` is an expected failure.
+**Fix.** The disk lists only the processes that have shown a record. A peer that upgrades is a new process, and is listed once it has answered a confirmed gateway.
+
+**Test.** `TestOfflinePeersOfEarlierReleaseDoNotPreventQuorum` in `internal/gatewayd`.
+
+**Cost.** Early in an upgrade, a few peers make the majority.

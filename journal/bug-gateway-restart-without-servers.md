@@ -15,5 +15,13 @@ back what it lacks, if no other gateway has changed it since. Once enough peers 
 
 **Cost.** One call for each connection of a peer, and one synced write on every online peer for each revocation. In each second with a delete, 16 peers of each gateway get such a write. Peers of earlier releases keep no record, and confirm nothing.
 
-**What remains.** If a gateway's disk is old, no other server runs, and every peer that connects has been offline since before a revocation, the revoked credential can read where it used to get 503
-(`TestRevocationThatEveryReachablePeerMissed`). The same goes for [a deleted file](bug-old-disk-serves-deleted-file.md) that an offline holder still has, also if the delete was in the gateway's last second. Nothing that runs differs from the case of a current disk, in which the read is promised.
+**A regression, and its fix.** If a gateway's disk was old, no other server ran, and the peers had been off during a revocation, the revoked credential could read where earlier releases answer 503. So could any credential read a file that was deleted then.
+Now the disk lists the boot ID of each recent peer, and only that process counts toward the majority. A disk that lists no peer is never confirmed, so the first one is saved at once.
+`TestRevocationThatEveryStoppedPeerMissed` and `TestDeleteThatEveryStoppedPeerMissed` show it. The cost: once half of those peers have restarted, reads with a credential get 503 until a server returns, as in earlier releases.
+
+**What remains.** The same happens if most of the listed processes kept running, but were suspended or cut off from every gateway, and no other peer that connects has the change (`TestRevocationThatEveryReachablePeerMissed`).
+Compare two runs. In one the gateway loses power, and starts again on its current disk. In the other it only loses its peers, confirms a revocation, and starts on a snapshot from before that. Its disk and every peer's memory and disk are the same in both.
+So a rule for reads either serves in both or refuses in both, and refusing restores the bug of this entry for every power loss.
+
+Only the revocation could differ, by not completing until no such majority exists. Every list that the disk ever had may return, including one of three peers that left long ago, so that takes either all peers or an expiry of their confirmations.
+With an expiry, `credentials revoke` and each delete would wait that long whenever a peer had just left, and no longer outage could be bridged. Neither was built.

@@ -28,14 +28,9 @@ func (d *daemon) awaitsPeers() bool {
 	return d.revocations.getEvidence().answerCount < sufficientPeerCount && time.Since(d.startTime) < maxReconnectDelay+reconnectMargin
 }
 
-// hasQuorum reports whether most of the recent peers have shown their records. The peers that connect first may be exactly
-// those that were offline during a delete or a revocation.
-func (e peerEvidence) hasQuorum() bool {
-	if e.recentCount == 0 {
-		return e.recordCount >= sufficientPeerCount
-	}
-	return 2*e.recentRecordCount > e.recentCount
-}
+// hasQuorum reports whether most of the recent peers have kept running, and shown their records. The peers that connect first
+// may be exactly those that were offline during a delete or a revocation.
+func (e peerEvidence) hasQuorum() bool { return 2*e.recentRecordCount > e.recentCount }
 
 // showsRemoval reports whether a record that is later than directory lacks the gateway at address.
 func (e peerEvidence) showsRemoval(address string, directory *wire.Directory) bool {

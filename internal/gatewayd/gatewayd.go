@@ -158,7 +158,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		adoptRevocations: func(other *wire.Directory) { d.cluster.AdoptRevocations(other) },
 		flushes:          make(chan chan struct{}), offers: map[uint64]recordOffer{}, answered: map[uint64]bool{},
 	}
-	d.revocations.setRecentPeers(d.peers.ListStoredRecentPeers())
+	d.revocations.setRecentPeers(d.peers.GetStoredBootIDs())
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
 		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger, AwaitsPeers: d.awaitsPeers,

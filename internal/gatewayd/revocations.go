@@ -44,6 +44,7 @@ type revocationPeers interface {
 	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
 	IsLocal(peerID uint64) bool
 	Route(peerID uint64) link.Caller
+	SetWitnessBootID(peerID, bootID uint64)
 }
 
 // revocationExchange keeps the peers' records current, and collects what they show.
@@ -54,8 +55,8 @@ type revocationExchange struct {
 	// getOwnRecord returns what this gateway contributes, or nil before its first directory.
 	getOwnRecord     func() *wire.RevocationRecord
 	adoptRevocations func(*wire.Directory)
-	// isRecent has the peers that were online when the gateway's disk was last known to be current.
-	isRecent map[uint64]bool
+	// recentBootIDs has the peers' processes that kept a record, and were online, when the gateway's disk was last known to be current.
+	recentBootIDs map[uint64]uint64
 	// flushes receives channels, which are closed after the next round.
 	flushes chan chan struct{}
 
@@ -78,7 +79,7 @@ type peerEvidence struct {
 	// answerCount peers have answered, of which recordCount are of a release that keeps a record.
 	answerCount, recordCount int
 	firstRecordTime          time.Time
-	// recentCount is the size of isRecent without the peers that keep no record, and recentRecordCount of those have answered.
+	// recentCount is the size of recentBootIDs, and recentRecordCount of those processes have answered.
 	recentCount, recentRecordCount int
 	// latest is the latest record's directory, or nil.
 	latest *wire.Directory
@@ -140,12 +141,8 @@ func mergeRecords(stored, own *wire.RevocationRecord) *wire.RevocationRecord {
 }
 
 // setRecentPeers precedes run.
-func (e *revocationExchange) setRecentPeers(peerIDs []uint64) {
-	e.isRecent = map[uint64]bool{}
-	for _, peerID := range peerIDs {
-		e.isRecent[peerID] = true
-	}
-	e.evidence.recentCount = len(e.isRecent)
+func (e *revocationExchange) setRecentPeers(bootIDs map[uint64]uint64) {
+	e.recentBootIDs, e.evidence.recentCount = bootIDs, len(bootIDs)
 }
 
 func (e *revocationExchange) getEvidence() peerEvidence {
@@ -199,7 +196,7 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 	for rank, peerID := range e.peers.ListOnlinePeers() {
 		e.mutex.Lock()
 		offer, hasOffer := e.offers[peerID]
-		isAwaited := e.isRecent[peerID] && !e.answered[peerID]
+		isAwaited := e.recentBootIDs[peerID] != 0 && !e.answered[peerID]
 		e.mutex.Unlock()
 		// A gateway may have no link of its own.
 		if rank >= sufficientPeerCount && !e.peers.IsLocal(peerID) && !isAwaited {
@@ -217,7 +214,7 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 			continue
 		}
 		calls.Go(func() error {
-			if err := e.exchangeRecord(ctx, peerID, own); err != nil {
+			if err := e.exchangeRecord(ctx, peerID, next.bootID, own); err != nil {
 				next.record, next.retryTime = nil, time.Now().Add(exchangeRetryInterval)
 			}
 			e.mutex.Lock()
@@ -229,14 +226,15 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 	_ = calls.Wait() // The calls return no error.
 }
 
-func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID uint64, own *wire.RevocationRecord) error {
+func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID, bootID uint64, own *wire.RevocationRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	request := &wire.ExchangeRevocationsRequest{}
 	for range maxExchangeAttempts {
 		response, err := wire.ExchangeRevocations.Call(ctx, e.peers.Route(peerID), request)
 		if link.GetCode(err) == link.CodeInvalid { // A peer of an earlier release has no such method.
-			e.countAnswer(peerID, nil)
+			e.peers.SetWitnessBootID(peerID, 0)
+			e.countAnswer(peerID, bootID, nil)
 			return nil
 		}
 		if err != nil || len(request.Sealed) > 0 && bytes.Equal(response.Sealed, request.Sealed) {
@@ -244,7 +242,8 @@ func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID uint64, 
 		}
 		stored := openRecord(e.key, response.Sealed)
 		e.adoptRevocations(stored.Directory)
-		e.countAnswer(peerID, stored)
+		e.peers.SetWitnessBootID(peerID, bootID)
+		e.countAnswer(peerID, bootID, stored)
 		merged, digest := mergeRecords(stored, own), sha256.Sum256(response.Sealed)
 		if proto.Equal(merged, stored) {
 			return nil
@@ -258,7 +257,7 @@ func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID uint64, 
 }
 
 // countAnswer follows the adoption of a record's revocations. stored is nil for a peer of an earlier release.
-func (e *revocationExchange) countAnswer(peerID uint64, stored *wire.RevocationRecord) {
+func (e *revocationExchange) countAnswer(peerID, bootID uint64, stored *wire.RevocationRecord) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	evidence := &e.evidence
@@ -269,9 +268,8 @@ func (e *revocationExchange) countAnswer(peerID uint64, stored *wire.RevocationR
 				evidence.firstRecordTime = time.Now()
 			}
 		}
-		if e.isRecent[peerID] && stored == nil {
-			evidence.recentCount--
-		} else if e.isRecent[peerID] {
+		// A peer that has restarted since may have been off during a delete or a revocation.
+		if stored != nil && bootID != 0 && e.recentBootIDs[peerID] == bootID {
 			evidence.recentRecordCount++
 		}
 	}

@@ -78,19 +78,20 @@ func TestPeerEvidencePermitsReads(t *testing.T) {
 		catalogVersion uint32
 		expected       bool
 	}{
-		"three peers":              {peerEvidence{recordCount: 3, firstRecordTime: settledTime}, 3, true},
-		"more may connect":         {peerEvidence{recordCount: 3, firstRecordTime: now}, 3, false},
-		"two peers":                {peerEvidence{recordCount: 2, firstRecordTime: settledTime}, 3, false},
+		"three peers":              {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime}, 3, true},
+		"more may connect":         {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: now}, 3, false},
+		"two peers":                {peerEvidence{recordCount: 2, recentCount: 2, recentRecordCount: 2, firstRecordTime: settledTime}, 3, false},
 		"the only recent peer":     {peerEvidence{recordCount: 1, recentCount: 1, recentRecordCount: 1, firstRecordTime: timeoutTime}, 3, true},
 		"one unknown peer":         {peerEvidence{recordCount: 1, firstRecordTime: timeoutTime}, 3, false},
+		"three unknown peers":      {peerEvidence{recordCount: 3, firstRecordTime: timeoutTime}, 3, false},
 		"half of the recent peers": {peerEvidence{recordCount: 9, recentCount: 8, recentRecordCount: 4, firstRecordTime: timeoutTime}, 3, false},
 		"most recent peers":        {peerEvidence{recordCount: 5, recentCount: 8, recentRecordCount: 5, firstRecordTime: settledTime}, 3, true},
 		"earlier releases":         {peerEvidence{answerCount: 9}, 3, false},
-		"earlier catalog version":  {peerEvidence{recordCount: 3, firstRecordTime: settledTime}, 2, false},
-		"replaced epoch":           {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{EpochTimeMs: 1, GatewayAddresses: own}}, 3, false},
-		"removed gateway":          {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 6}}, 3, false},
-		"before its registration":  {peerEvidence{recordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 4}}, 3, true},
-		"lost tombstone":           {peerEvidence{recordCount: 3, firstRecordTime: settledTime, lastTombstone: tombstone}, 3, false},
+		"earlier catalog version":  {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime}, 2, false},
+		"replaced epoch":           {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{EpochTimeMs: 1, GatewayAddresses: own}}, 3, false},
+		"removed gateway":          {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 6}}, 3, false},
+		"before its registration":  {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime, latest: &wire.Directory{Version: 4}}, 3, true},
+		"lost tombstone":           {peerEvidence{recordCount: 3, recentCount: 3, recentRecordCount: 3, firstRecordTime: settledTime, lastTombstone: tombstone}, 3, false},
 	} {
 		directory := &wire.Directory{CatalogVersion: test.catalogVersion, Settings: wire.NewDefaultSettings(), Version: 5, GatewayAddresses: own}
 		if actual := test.evidence.permitsReads("own", directory, func(*wire.Tombstone) bool { return false }); actual != test.expected {

@@ -27,8 +27,14 @@ type changeLog struct {
 	online      map[uint64]*wire.PeerPresence
 	// departures holds when peers were last online. When it is full, it replaces olderDepartures.
 	departures, olderDepartures map[uint64]time.Time
-	// storedRecentPeerIDs is constant once the hub exists.
-	storedRecentPeerIDs []uint64
+	// storedBootIDs is constant once the hub exists.
+	storedBootIDs map[uint64]uint64
+	// witnessBootIDs has the latest process of each peer that keeps a record, and witnessChangeCount counts its changes.
+	witnessBootIDs     map[uint64]uint64
+	witnessChangeCount uint64
+	// saveHints starts a save at once. witnessSaved is closed when hasSavedWitness is set.
+	saveHints, witnessSaved chan struct{}
+	hasSavedWitness         bool
 	// cursor counts the changes. Change i is entries[i%len(entries)]: a peer's presence, or nil for settling.
 	cursor  uint64
 	entries []*wire.PeerPresence
@@ -42,6 +48,10 @@ func newChangeLog(capacity int) *changeLog {
 		departures: make(map[uint64]time.Time),
 		entries:    make([]*wire.PeerPresence, capacity),
 		changed:    make(chan struct{}),
+
+		witnessBootIDs: make(map[uint64]uint64),
+		saveHints:      make(chan struct{}, 1),
+		witnessSaved:   make(chan struct{}),
 	}
 	log.startIncarnation()
 	return log

@@ -5,6 +5,7 @@ package revocations
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 // copyGatewayDisks returns a function that kills the gateways, and puts the copies back.
 func copyGatewayDisks(c *clustertest.Cluster, file clustertest.File) (restoreDisks func()) {
 	gateways := c.ListNodes(localcluster.RoleGateway)
+	waitForRecentPeers(c)
 	c.ApplyToNodes(c.KillNode, gateways...)
 	restoreDisks = c.CopyDisks(gateways...)
 	c.ApplyToNodes(c.StartNode, gateways...)
@@ -59,21 +61,31 @@ func TestOldDiskWithoutTombstoneServesNothing(t *testing.T) {
 	}
 }
 
-// Nothing that runs has the revocation.
-func TestRevocationThatEveryReachablePeerMissed(t *testing.T) {
+// checkLostRevocation returns an error if a token that was revoked during a fault of every peer is accepted within timeout.
+func checkLostRevocation(t *testing.T, fault peerFault, timeout time.Duration) error {
 	c := startCluster(t, 1)
-	file, curator, peers := c.Upload(clustertest.MakeContent(1000)), createCredential(c), c.ListNodes(localcluster.RolePeer)
-	restoreDisks := copyGatewayDisks(c, file)
-	c.ApplyToNodes(c.KillNode, peers...)
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
-	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
-	restoreDisks()
-	c.ApplyToNodes(c.StartNode, slices.Concat(peers, c.ListNodes(localcluster.RoleGateway))...)
-	c.WaitUntil(func() error { return c.CheckRead(file) })
-	response, err := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token)
-	var symptom error
-	if c.Require(err); response.StatusCode == http.StatusOK {
-		symptom = errors.New("the revoked token is accepted")
+	file, curator := c.Upload(clustertest.MakeContent(1000)), createCredential(c)
+	loseChange(c, file, fault, c.ListNodes(localcluster.RolePeer), nil, func() {
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
+	})
+	refusal := clustertest.Poll(timeout, func() error {
+		response, err := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("the token gets status %d", response.StatusCode)
+		}
+		return err
+	})
+	if refusal == nil {
+		return errors.New("the revoked token is accepted")
 	}
-	testutil.ExpectFailure(t, "a revocation that no running server and no reachable peer has", symptom)
+	return nil
+}
+
+func TestRevocationThatEveryStoppedPeerMissed(t *testing.T) {
+	testutil.RequireNoError(t, checkLostRevocation(t, stopPeers, confirmationPeriod))
+}
+
+// Nothing that runs differs from a cluster in which the gateway crashed before the revocation.
+func TestRevocationThatEveryReachablePeerMissed(t *testing.T) {
+	testutil.ExpectFailure(t, "a revocation that no running server and no reachable peer has", checkLostRevocation(t, disconnectPeers, time.Minute))
 }

@@ -21,22 +21,27 @@ import (
 // confirmationPeriod outlasts the time in which three peers can confirm a gateway's disk.
 const confirmationPeriod = 5 * time.Second
 
+// waitForRecentPeers returns once the first gateway's disk lists every peer as recent.
+func waitForRecentPeers(c *clustertest.Cluster) {
+	c.WaitUntil(func() error {
+		var lastSeen struct {
+			RecentBootIDs map[uint64]uint64 `json:"recent_boot_ids"`
+		}
+		data, err := os.ReadFile(filepath.Join(c.GetNode(c.ListNodes(localcluster.RoleGateway)[0]).DataDirectory, "last-seen.json"))
+		if err = errors.Join(err, json.Unmarshal(data, &lastSeen)); err == nil && len(lastSeen.RecentBootIDs) != len(c.Options.Peers) {
+			err = fmt.Errorf("recent_boot_ids is %v; expected %d peers", lastSeen.RecentBootIDs, len(c.Options.Peers))
+		}
+		return err
+	})
+}
+
 // startSevenPeers returns a file, one of its holders with two more peers, and the other peers. The gateway's disk lists all as recent.
 func startSevenPeers(t *testing.T) (c *clustertest.Cluster, file clustertest.File, minority, majority []string) {
 	c = clustertest.Start(t, func(options *localcluster.Options) {
 		options.GatewayCount, options.Peers = 1, localcluster.GeneratePeers(7)
 	})
 	file = c.Upload(clustertest.MakeContent(1000))
-	c.WaitUntil(func() error {
-		var lastSeen struct {
-			RecentPeerIDs []uint64 `json:"recent_peer_ids"`
-		}
-		data, err := os.ReadFile(filepath.Join(c.GetNode(c.ListNodes(localcluster.RoleGateway)[0]).DataDirectory, "last-seen.json"))
-		if err = errors.Join(err, json.Unmarshal(data, &lastSeen)); err == nil && len(lastSeen.RecentPeerIDs) != 7 {
-			err = fmt.Errorf("recent_peer_ids is %v; expected 7 peers", lastSeen.RecentPeerIDs)
-		}
-		return err
-	})
+	waitForRecentPeers(c)
 	holder := c.ListDiskCopies(file)[0]
 	others := slices.DeleteFunc(c.ListNodes(localcluster.RolePeer), func(name string) bool { return name == holder })
 	return c, file, []string{holder, others[0], others[1]}, others[2:]
@@ -52,20 +57,36 @@ func deleteFile(c *clustertest.Cluster, file clustertest.File) {
 	})
 }
 
-// deleteWithOfflinePeers deletes file while offlinePeers are down. Then only those run, and the gateway on a disk from before the delete.
-func deleteWithOfflinePeers(c *clustertest.Cluster, file clustertest.File, offlinePeers, onlinePeers []string) {
+// disconnectPeers pauses peers until the gateway has closed their links, so that no call waits in their sockets.
+func disconnectPeers(c *clustertest.Cluster, peers ...string) (reconnect func()) {
+	c.ApplyToNodes(c.PauseNode, peers...)
+	c.WaitForPeersOnline(len(c.Options.Peers) - len(peers))
+	return func() { c.ApplyToNodes(c.ResumeNode, peers...) }
+}
+
+func stopPeers(c *clustertest.Cluster, peers ...string) (restart func()) {
+	c.ApplyToNodes(c.KillNode, peers...)
+	return func() { c.ApplyToNodes(c.StartNode, peers...) }
+}
+
+// peerFault is disconnectPeers or stopPeers.
+type peerFault func(c *clustertest.Cluster, peers ...string) (endFault func())
+
+// loseChange makes a change while offlinePeers have a fault. Then only those run, and the gateway on a disk from before the change.
+func loseChange(c *clustertest.Cluster, file clustertest.File, fault peerFault, offlinePeers, onlinePeers []string, makeChange func()) {
 	restoreDisks := copyGatewayDisks(c, file)
-	c.ApplyToNodes(c.KillNode, offlinePeers...)
-	deleteFile(c, file)
+	endFault := fault(c, offlinePeers...)
+	makeChange()
 	c.ApplyToNodes(c.KillNode, slices.Concat(onlinePeers, c.ListNodes(localcluster.RoleCoordinator))...)
 	restoreDisks()
-	c.ApplyToNodes(c.StartNode, slices.Concat(offlinePeers, c.ListNodes(localcluster.RoleGateway))...)
+	endFault()
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleGateway)...)
 }
 
 func TestPeersThatMissedDeleteDoNotConfirmOldDisk(t *testing.T) {
 	c, file, minority, majority := startSevenPeers(t)
 	gateways := c.ListNodes(localcluster.RoleGateway)
-	deleteWithOfflinePeers(c, file, minority, majority)
+	loseChange(c, file, disconnectPeers, minority, majority, func() { deleteFile(c, file) })
 	// At the second start, the disk's latest visits are those of the minority.
 	for start := 1; start <= 2; start++ {
 		if clustertest.Poll(confirmationPeriod, func() error { return c.CheckRead(file) }) == nil {
@@ -76,26 +97,35 @@ func TestPeersThatMissedDeleteDoNotConfirmOldDisk(t *testing.T) {
 	}
 }
 
-// Nothing that runs differs from a cluster in which the delete never happened.
-func TestDeleteThatEveryReachablePeerMissed(t *testing.T) {
+// checkLostDelete returns an error if a file that every peer has kept during a fault is served within timeout.
+func checkLostDelete(t *testing.T, fault peerFault, timeout time.Duration) error {
 	c := startCluster(t, 1)
 	file := c.Upload(clustertest.MakeContent(1000))
-	deleteWithOfflinePeers(c, file, c.ListNodes(localcluster.RolePeer), nil)
-	var symptom error
-	if clustertest.Poll(time.Minute, func() error { return c.CheckRead(file) }) == nil {
-		symptom = errors.New("the deleted file is served")
+	loseChange(c, file, fault, c.ListNodes(localcluster.RolePeer), nil, func() { deleteFile(c, file) })
+	if clustertest.Poll(timeout, func() error { return c.CheckRead(file) }) == nil {
+		return errors.New("the deleted file is served")
 	}
-	testutil.ExpectFailure(t, "a delete that no running server and no reachable peer has", symptom)
+	return nil
+}
+
+func TestDeleteThatEveryStoppedPeerMissed(t *testing.T) {
+	testutil.RequireNoError(t, checkLostDelete(t, stopPeers, confirmationPeriod))
+}
+
+// Nothing that runs differs from a cluster in which the gateway crashed before the delete.
+func TestDeleteThatEveryReachablePeerMissed(t *testing.T) {
+	testutil.ExpectFailure(t, "a delete that no running server and no reachable peer has", checkLostDelete(t, disconnectPeers, time.Minute))
 }
 
 // Nothing that runs differs from TestPeersThatMissedDeleteDoNotConfirmOldDisk.
 func TestRestartedGatewayServesFileWithMostPeersOffline(t *testing.T) {
 	c, file, _, majority := startSevenPeers(t)
 	gateways := c.ListNodes(localcluster.RoleGateway)
-	c.ApplyToNodes(c.KillNode, slices.Concat(gateways, c.ListNodes(localcluster.RoleCoordinator), majority)...)
+	c.ApplyToNodes(c.KillNode, slices.Concat(gateways, c.ListNodes(localcluster.RoleCoordinator))...)
+	c.ApplyToNodes(c.PauseNode, majority...)
 	c.ApplyToNodes(c.StartNode, gateways...)
 	symptom := clustertest.Poll(confirmationPeriod, func() error { return c.CheckRead(file) })
-	c.ApplyToNodes(c.StartNode, majority[0])
+	c.ApplyToNodes(c.ResumeNode, majority[0])
 	c.WaitUntil(func() error { return c.CheckRead(file) })
 	testutil.ExpectFailure(t, "a gateway that restarts alone while most of its peers are offline", symptom)
 }

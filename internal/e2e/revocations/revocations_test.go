@@ -122,6 +122,7 @@ func TestConcurrentExpulsionsKeepLastHolder(t *testing.T) {
 func TestRestartedGatewayServesFileWithoutCoordinators(t *testing.T) {
 	c := startCluster(t, 1)
 	file := c.Upload(clustertest.MakeContent(1000))
+	waitForRecentPeers(c)
 	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), c.ListNodes(localcluster.RoleGateway))...)
 	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleGateway)...)
 	c.WaitUntil(func() error { _, err := c.SendRequest(0, http.MethodGet, "/healthz", nil); return err })
