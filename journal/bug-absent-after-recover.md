@@ -11,5 +11,5 @@
 **Cost.** An archive with a volunteer who never returns answers 503 for absent hashes, and `fsck` exits with 8, until the operator passes the flag.
 
 **Limit.** If the gateways' disks are lost too, nothing records that such a peer exists. Every reachable machine is then in the same state as if those peers had never joined and the file had never been uploaded,
-and in that history 404 is the right answer. So no fix exists, except to answer 503 for every absent hash for ever. The file answers 404 until one holder returns and `recover` runs again.
+and in that history 404 is the right answer. So no fix exists, except to answer 503 for every absent hash for ever. Requiring `--ignore-expired-peers` after every such restore would only move the same 404 behind a flag, because nothing could tell the operator whom to wait for. No byte is lost: the file answers 404 until one holder returns and `recover` runs again.
 `TestForgottenFileOfUnknownHoldersIsNotAbsent` shows that as an expected failure.

@@ -9,6 +9,6 @@ behind it. Splitting an order into steps only moves that to the last step. So th
 limit for ever, which also blocks that file's repairs, and no such peer can leave or lower its quota. That breaks a promise in ordinary use, to cover a case that takes the loss of all other copies.
 
 **What bounds it.** The order was sent only after other copies were verified, and from then on the leader removes nothing on the strength of that copy unless the peer has confirmed a fence. So a late order leaves the same copies
-as a prompt one would have.
+as a prompt one would have. The same copies are therefore lost in a run without any delay, in which the other holders fail just after the removal, and no promise covers that.
 
 **Test.** `TestOrderThatWaitedAtPeerOfEarlierReleaseKeepsLastCopy` is an expected failure.

@@ -15,4 +15,5 @@ Two is what `recover` needs by default, if a late witness then shows a rollback.
 
 **Cost.** Such a drop reads the interrupted uploads four times. If the lost history acknowledged one, it can have two copies until `recover` has run.
 
-**What remains.** Nothing copies a pending upload, so its last two holders wait for the retention's end (`TestLastHolderOfRetainedUploadLeaves`).
+**What remains.** Nothing copies a pending upload, so its last two holders wait for the retention's end (`TestLastHolderOfRetainedUploadLeaves`). The leave says why, and `gateways remove` ends the wait.
+Letting them go could lose an acknowledged file. A repair of pending generations is possible, and was not attempted: staging, activation and the removal guard all take live files only, and this case risks no data.

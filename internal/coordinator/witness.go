@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -68,7 +67,7 @@ func (c *coordinator) exchangePositions(handler link.Caller) link.CallerFunc {
 		}
 		response, err := handler.Call(ctx, request)
 		if err == nil {
-			report := &wire.WitnessReport{IsConfirmed: leader.GetRetention() == 0, Position: leader.GetPosition()}
+			report := &wire.WitnessReport{IsConfirmed: !leader.IsRetaining(), Position: leader.GetPosition()}
 			response.Header, err = wire.AppendWitnessReport(response.Header, report)
 		}
 		return response, err
@@ -78,8 +77,8 @@ func (c *coordinator) exchangePositions(handler link.Caller) link.CallerFunc {
 // confirmedReplica is a value of confirmedReplicas.
 type confirmedReplica struct {
 	group *consensus.Group
-	// retentionDeadline carries a leader's retention over to its successors.
-	retentionDeadline time.Time
+	// isRetaining carries a leader's retention over to its successors.
+	isRetaining bool
 }
 
 // confirmNewReplica follows init and restore, whose replicas come from no disk.
@@ -96,13 +95,11 @@ func (c *coordinator) shareConfirmation(_ context.Context, request *wire.ShareCo
 	}
 	termID := group.StateMachine().(*catalog.Shard).GetMeta().GetHistory().GetTermId()
 	if termID != 0 && termID == request.ConfirmedTermId && group.IsConfirmed() {
-		c.confirmedReplicas.Store(group.ID(), confirmedReplica{group, time.Now().Add(time.Duration(request.RetentionMs) * time.Millisecond)})
+		c.confirmedReplicas.Store(group.ID(), confirmedReplica{group, request.IsRetaining})
 	}
 	value, _ := c.confirmedReplicas.Load(group.ID())
 	confirmed, _ := value.(confirmedReplica)
-	return &wire.ShareConfirmationResponse{
-		HasConfirmedHistory: confirmed.group == group, RetentionMs: max(time.Until(confirmed.retentionDeadline), 0).Milliseconds(),
-	}, nil
+	return &wire.ShareConfirmationResponse{HasConfirmedHistory: confirmed.group == group, IsRetaining: confirmed.isRetaining}, nil
 }
 
 // exchangeConfirmations confirms the leader's history if a majority of the voters kept running since they had a confirmed
@@ -113,10 +110,10 @@ func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensu
 	for ctx.Err() == nil {
 		request := &wire.ShareConfirmationRequest{Shard: wire.GetGroupShard(group.ID())}
 		if leader.IsHistoryConfirmed() {
-			request.ConfirmedTermId, request.RetentionMs = leader.GetPosition().GetTermId(), leader.GetRetention().Milliseconds()
+			request.ConfirmedTermId, request.IsRetaining = leader.GetPosition().GetTermId(), leader.IsRetaining()
 		}
 		var mutex sync.Mutex
-		var retentions []time.Duration
+		var confirmedCount, retainingCount int
 		voters, refusals := group.GetStatus().Voters, make(chan struct{}, 1)
 		for _, address := range voters {
 			calls.Go(func() {
@@ -127,9 +124,11 @@ func (c *coordinator) exchangeConfirmations(ctx context.Context, group *consensu
 				default:
 					mutex.Lock()
 					defer mutex.Unlock()
-					retentions = append(retentions, time.Duration(response.RetentionMs)*time.Millisecond)
-					if slices.Sort(retentions); len(retentions) > len(voters)/2 {
-						leader.ConfirmHistory(retentions[len(voters)/2])
+					if confirmedCount++; response.IsRetaining {
+						retainingCount++
+					}
+					if confirmedCount > len(voters)/2 {
+						leader.ConfirmHistory(confirmedCount-retainingCount <= len(voters)/2)
 					}
 				}
 			})

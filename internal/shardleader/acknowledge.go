@@ -85,7 +85,7 @@ func (g markingGroup) checkMarks(marks []catalog.PendingMark, marked markedPeers
 // an undone delete, and there are none if every witness confirms a history without a rollback.
 func (l *Leader) isMarkOptional(volume *catalog.Volume, mark catalog.PendingMark) bool {
 	// The retention is read first, because a rollback is on record before it ends.
-	return mark.RequiredCount < wire.AcknowledgementGroups && l.witnesses.getRetention() == 0 &&
+	return mark.RequiredCount < wire.AcknowledgementGroups && !l.witnesses.isRetaining() &&
 		l.Shard.GetMeta().History.GetRollbackTimeMs() == 0 && volume.Inherited.IsEmpty()
 }
 

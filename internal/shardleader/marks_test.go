@@ -124,7 +124,7 @@ func TestAcknowledgementFailsUntilHoldersStoreMark(t *testing.T) {
 		"new name before the confirmation": {3, func(s *simulation) { s.restartUnconfirmed("gateway") }, addName},
 		"new name during a retention": {3, func(s *simulation) {
 			s.restartUnconfirmed("gateway")
-			s.leader.Load().ConfirmHistory(absentWitnessRetention)
+			s.leader.Load().ConfirmHistory(true)
 		}, addName},
 		"confirmation": {1, nil, func(s *simulation, file *simulatedFile) error {
 			_, err := s.leader.Load().AcknowledgeFile(s.t.Context(), &wire.GenerationRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation})

@@ -24,7 +24,7 @@ type guardedGroup struct {
 // Propose implements catalog.Proposer.
 func (g guardedGroup) Propose(ctx context.Context, data []byte) (any, error) {
 	l := g.leader
-	if l.witnesses.getRetention() == 0 {
+	if !l.witnesses.isRetaining() {
 		return g.Group.Propose(ctx, data)
 	}
 	command := &catalogpb.ShardCommand{}

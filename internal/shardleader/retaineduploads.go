@@ -17,7 +17,7 @@ const minRetainedCopies = wire.AcknowledgementGroups - 1
 
 // listRetainedUploads returns the pending generations of a volume whose abort the retention prevents.
 func (l *Leader) listRetainedUploads(volume *catalog.Volume) seqset.Set {
-	if volume.Pending.IsEmpty() || l.witnesses.getRetention() == 0 || !l.mayHaveLostHistory(volume.ID) {
+	if volume.Pending.IsEmpty() || !l.witnesses.isRetaining() || !l.mayHaveLostHistory(volume.ID) {
 		return ""
 	}
 	return volume.Pending
@@ -55,7 +55,7 @@ func (l *Leader) guardRetainedUploads(ctx context.Context, key holderKey) (absen
 	}
 	if !lacking.IsEmpty() {
 		return "", fmt.Errorf("volume %016x has %d interrupted uploads with fewer than %d copies on other peers; "+
-			"they are kept for up to a day while one of the archive's gateways is down", volume.ID, lacking.Count(), minRetainedCopies)
+			"they are kept until the archive's absent gateways have returned or are removed, and enough peers are online", volume.ID, lacking.Count(), minRetainedCopies)
 	}
 	return retained.Subtract(stored), nil
 }

@@ -17,13 +17,11 @@ const (
 	// absentWitnessTimeout is how long the other gateways are awaited once half have reported, and the other
 	// peers once one has answered.
 	absentWitnessTimeout = 30 * time.Second
-	// absentWitnessRetention is how long a history that was confirmed without some witnesses keeps the files that they may save.
-	absentWitnessRetention = 24 * time.Hour
 )
 
 // witnessTable decides when a term's history is confirmed: it has lost nothing, or the rollback is on record. Until
 // then, a majority of the replicas may have started from old disks. A confirmation that lacks a witness permits answers,
-// but is followed by a retention, in which no file ends unless a client deletes it by hash.
+// but is followed by a retention, in which no file ends unless a client deletes it by hash. A retention has no timeout.
 type witnessTable struct {
 	listGateways   func() []string
 	reportDeadline time.Time
@@ -43,8 +41,8 @@ type witnessTable struct {
 	awaitsPeers bool
 	// hasAllGateways, hasAllPositions and lacksPeerQuorum are the evidence without any timeout.
 	hasAllGateways, hasAllPositions, lacksPeerQuorum bool
-	// retentionDeadline is set before confirmed is closed.
-	retentionDeadline time.Time
+	// hasAllWitnesses is true once a confirmation needed no retention.
+	hasAllWitnesses bool
 }
 
 func newWitnessTable(listGateways func() []string, hasPeerWitnesses bool) *witnessTable {
@@ -53,39 +51,30 @@ func newWitnessTable(listGateways func() []string, hasPeerWitnesses bool) *witne
 		hasPosition: map[string]bool{}, anonymousIDs: map[uint64]bool{}, awaitsPeers: hasPeerWitnesses, lacksPeerQuorum: hasPeerWitnesses,
 	}
 	if listGateways == nil {
-		t.confirm(0)
+		t.confirm(false)
 	}
 	return t
 }
 
-// confirm requires mutex. Each confirmation suffices by itself, so the shortest retention holds.
-func (t *witnessTable) confirm(retention time.Duration) {
-	deadline := time.Now().Add(retention)
+// confirm requires mutex. Each confirmation suffices by itself, so one without a retention ends it for the term.
+func (t *witnessTable) confirm(needsRetention bool) {
+	t.hasAllWitnesses = t.hasAllWitnesses || !needsRetention
 	if !t.isConfirmed() {
-		t.retentionDeadline = deadline
 		close(t.confirmed)
-	} else if deadline.Before(t.retentionDeadline) {
-		t.retentionDeadline = deadline
 	}
 }
 
 // confirmByReports requires mutex.
 func (t *witnessTable) confirmByReports() {
-	if t.hasAllGateways && (!t.lacksPeerQuorum || t.hasRunningGateway && t.hasAllPositions) {
-		t.confirm(0)
-	} else {
-		t.confirm(absentWitnessRetention)
-	}
+	needsPeers := !t.hasRunningGateway || !t.hasAllPositions
+	t.confirm(!t.hasAllGateways || needsPeers && t.lacksPeerQuorum)
 }
 
-// getRetention returns zero once the history is confirmed and awaits no witness.
-func (t *witnessTable) getRetention() time.Duration {
-	if !t.isConfirmed() {
-		return absentWitnessRetention
-	}
+// isRetaining returns false once the history is confirmed and awaits no witness.
+func (t *witnessTable) isRetaining() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return max(time.Until(t.retentionDeadline), 0)
+	return !t.hasAllWitnesses
 }
 
 func (t *witnessTable) isConfirmed() bool {
@@ -100,7 +89,7 @@ func (t *witnessTable) isConfirmed() bool {
 // countReport follows the check of a gateway's position. report is nil for a gateway that only has gatewayID.
 // Every gateway repeats its report each second, so the timeout needs no timer.
 func (t *witnessTable) countReport(report *wire.WitnessReport, gatewayID uint64) {
-	if t.getRetention() == 0 {
+	if !t.isRetaining() {
 		return
 	}
 	addresses := t.listGateways()
@@ -155,9 +144,9 @@ func (t *witnessTable) requireNoRetention() error {
 	if err := t.requireConfirmation(); err != nil || !t.isConfirmed() {
 		return err
 	}
-	if retention := t.getRetention(); retention > 0 {
-		return link.Errorf(link.CodeUnavailable, "the coordinators restarted, and keep files for another %v unless every gateway and enough peers "+
-			"confirm that the catalog lost nothing; start the gateways, or remove them with holdfast gateways remove", retention.Round(time.Second))
+	if t.isRetaining() {
+		return link.Errorf(link.CodeUnavailable, "the coordinators restarted, and keep files until every gateway and enough peers "+
+			"confirm that the catalog lost nothing; start the gateways, or remove them with holdfast gateways remove")
 	}
 	return nil
 }
@@ -200,16 +189,16 @@ func (l *Leader) CheckWitness(ctx context.Context, report *wire.WitnessReport) (
 	return context.WithValue(ctx, witnessKey{}, true), err
 }
 
-// ConfirmHistory states that a majority of the voters kept running since their history was confirmed. retention is the
-// longest that remains on one of them.
-func (l *Leader) ConfirmHistory(retention time.Duration) {
+// ConfirmHistory states that a majority of the voters kept running since their history was confirmed. needsRetention is
+// false if none of them awaits a witness.
+func (l *Leader) ConfirmHistory(needsRetention bool) {
 	l.witnesses.mutex.Lock()
 	defer l.witnesses.mutex.Unlock()
-	l.witnesses.confirm(retention)
+	l.witnesses.confirm(needsRetention)
 }
 
-// GetRetention returns how much longer files are kept for a witness that has not reported.
-func (l *Leader) GetRetention() time.Duration { return l.witnesses.getRetention() }
+// IsRetaining reports whether files are kept for a witness that has not reported.
+func (l *Leader) IsRetaining() bool { return l.witnesses.isRetaining() }
 
 // IsHistoryConfirmed reports whether the term's history is confirmed.
 func (l *Leader) IsHistoryConfirmed() bool { return l.witnesses.isConfirmed() }

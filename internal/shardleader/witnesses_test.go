@@ -191,7 +191,10 @@ func TestRetentionEnds(t *testing.T) {
 	delegateSimulation(t)
 	synctest.Test(t, func(t *testing.T) {
 		for name, endRetention := range map[string]func(table *witnessTable, gateways *[]string){
-			"timeout": func(*witnessTable, *[]string) { time.Sleep(absentWitnessRetention) },
+			"returned gateway": func(table *witnessTable, _ *[]string) {
+				table.countReport(&wire.WitnessReport{GatewayAddress: "dead", Position: &wire.HistoryPosition{}}, 0)
+				table.countPeerQuorum()
+			},
 			"removed gateway": func(table *witnessTable, gateways *[]string) {
 				*gateways = []string{"a"}
 				table.countPeerQuorum()
@@ -204,8 +207,9 @@ func TestRetentionEnds(t *testing.T) {
 				table.countReport(&wire.WitnessReport{GatewayAddress: "a", Position: &wire.HistoryPosition{}}, 0)
 				time.Sleep(absentWitnessTimeout)
 			}
+			time.Sleep(365 * 24 * time.Hour)
 			if table.requireConfirmation() != nil || table.requireNoRetention() == nil {
-				t.Errorf("%s: the retention is %v; expected a confirmation with a retention", name, table.getRetention())
+				t.Errorf("%s: after a year, isConfirmed is %t and isRetaining is %t; expected both", name, table.isConfirmed(), table.isRetaining())
 			}
 			endRetention(table, &gateways)
 			table.countReport(&wire.WitnessReport{GatewayAddress: "a", Position: &wire.HistoryPosition{}}, 0)
@@ -216,25 +220,22 @@ func TestRetentionEnds(t *testing.T) {
 	})
 }
 
-// One dead gateway must not keep deleted files for good, so the retention has a limit.
-func TestWitnessThatReturnsAfterRetentionSavesFile(t *testing.T) {
+// Until the last report, nothing differs from a restart on current disks.
+func TestRemovedWitnessSavesFile(t *testing.T) {
 	var symptom error
 	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		file, entry := s.uploadReferencedFile()
-		position := s.confirmWithoutWitness()
-		s.leader.Load().ConfirmHistory(time.Second) // The voters report the retention's last second.
-		time.Sleep(time.Minute)
-		if err := s.deleteReference(entry); link.GetCode(err) != link.CodeUnavailable {
-			s.require(err)
-		}
+		position := s.restartUnconfirmed("absent in the lost history")
+		s.reportPosition("absent in the lost history", position)
+		s.require(s.deleteReference(entry))
 		time.Sleep(time.Minute)
 		position.ChangeCount++ // The file got a second name.
-		s.reportPosition("witness", position)
+		s.reportPosition("removed witness", position)
 		if len(s.listDiskCopies(file)) == 0 {
 			symptom = errors.New("the file was deleted with its first name, although the lost history gave it another")
 		}
 	})
-	testutil.ExpectFailure(t, "A rollback that no witness reports within a day", symptom)
+	testutil.ExpectFailure(t, "A rollback that no registered witness reports", symptom)
 }
 
 func TestSufficientWitnesses(t *testing.T) {

@@ -343,8 +343,8 @@ type ShareConfirmationRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The leader's term if that is confirmed, or zero.
 	ConfirmedTermId uint64 `protobuf:"fixed64,2,opt,name=confirmed_term_id,json=confirmedTermId,proto3" json:"confirmed_term_id,omitempty"`
-	// With confirmed_term_id, how much longer the leader keeps files for a witness that has not reported.
-	RetentionMs   int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// With confirmed_term_id, whether the leader keeps files for a witness that has not reported.
+	IsRetaining   bool `protobuf:"varint,3,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,18 +393,18 @@ func (x *ShareConfirmationRequest) GetConfirmedTermId() uint64 {
 	return 0
 }
 
-func (x *ShareConfirmationRequest) GetRetentionMs() int64 {
+func (x *ShareConfirmationRequest) GetIsRetaining() bool {
 	if x != nil {
-		return x.RetentionMs
+		return x.IsRetaining
 	}
-	return 0
+	return false
 }
 
 type ShareConfirmationResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	HasConfirmedHistory bool                   `protobuf:"varint,1,opt,name=has_confirmed_history,json=hasConfirmedHistory,proto3" json:"has_confirmed_history,omitempty"`
-	// What remains of the retention_ms that the voter last received.
-	RetentionMs   int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The is_retaining that the voter last received.
+	IsRetaining   bool `protobuf:"varint,2,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,11 +446,11 @@ func (x *ShareConfirmationResponse) GetHasConfirmedHistory() bool {
 	return false
 }
 
-func (x *ShareConfirmationResponse) GetRetentionMs() int64 {
+func (x *ShareConfirmationResponse) GetIsRetaining() bool {
 	if x != nil {
-		return x.RetentionMs
+		return x.IsRetaining
 	}
-	return 0
+	return false
 }
 
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
@@ -1031,10 +1031,10 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x18ShareConfirmationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\x12!\n" +
-	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\"r\n" +
+	"\fis_retaining\x18\x03 \x01(\bR\visRetaining\"r\n" +
 	"\x19ShareConfirmationResponse\x122\n" +
 	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xc0\x01\n" +
+	"\fis_retaining\x18\x02 \x01(\bR\visRetaining\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
