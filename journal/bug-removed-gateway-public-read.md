@@ -12,5 +12,12 @@
 
 **Cost.** Such a gateway serves no reads. Anonymous reads still do not wait for the peers, so the known issue about deletes that every reachable peer missed applies.
 
-**Still open.** The tester's second form, a gateway that registered after a restored backup, still serves the file. That gateway had one connection before the holder returned,
-so the likely cause is that the peers with the record do not dial it. `TestDeleteThatEveryReachablePeerMissed` shows that kind of failure.
+**A second form.** A gateway that registered after a restored backup, and was down from before the restore, served the file too. The restored cluster did not know it, so the delete answered 204 without it,
+and the peers with the record no longer dialed it. Now the directory describes its backup, and any later directory of the lost history, on a gateway's disk or in a peer's record, registers its gateways once.
+The delete then stays pending until that gateway confirms or is removed. `TestDeleteAwaitsGatewayThatRestoreMissed` and `TestGatewayOfLostHistoryIsRegisteredOnce` show it.
+The cost: a gateway that was both added and removed after the backup can need `gateways remove` once more.
+
+**What remains.** An anonymous read is still served if the gateway starts alone and no peer that connects has the delete (`TestPublicReadOfDeleteThatEveryReachablePeerMissed`). That takes an old disk, the start of a removed gateway, or one that
+nothing has reported since a restore, as after `--no-backup`. Such a gateway sees exactly what a current, registered one sees when it restarts beside a single holder, and there the design requires public reads to continue.
+
+**Rejected.** Letting peers dial former gateways: a peer takes its list of gateways from those that it reaches, so a stale one could make it forget the current ones.

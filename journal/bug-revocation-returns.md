@@ -13,5 +13,7 @@ In those two cases it accepts no credential before three peers have answered, or
 
 **Cost.** That wait, and up to 4 s more for `credentials revoke` if a peer is silent.
 
-**What remains.** The credential works until a peer that has the revocation connects. A credential that an earlier release revoked is merely absent from the directory, so peers get no record of it. Only `restore` can infer
-that revocation, by comparing a gateway's directory with the backup's (`TestLateGatewayKeepsRevocationOfEarlierCatalogVersion`).
+**Earlier catalog versions.** A credential that an earlier release revoked is merely absent from the directory, and only `restore` inferred that revocation, from the gateways that answered it. The restored directory now lists the backup's
+version and credentials, so a gateway that returns later infers it too (`TestLateGatewayKeepsRevocationOfEarlierCatalogVersion`).
+
+**What remains.** The credential works until a peer or gateway that has the revocation connects. Peers have no record of one from an earlier catalog version, and a gateway must be upgraded before it reaches the restored cluster.

@@ -15,7 +15,7 @@ import (
 
 // mergeGatewayDirectories returns a restore's directory with the revocations, numbers of copies and later
 // registrations of the gateways that answer, and with an epoch time above theirs and the backup's. The other gateways
-// send their revocations when they reach the new cluster.
+// send their revocations and registrations when they reach the new cluster.
 func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.Directory, backup *Backup, now time.Time) *wire.Directory {
 	answers, failures := s.listGatewayDirectories(ctx, directory.GatewayAddresses, statusTimeout)
 	for address, err := range failures {
@@ -23,10 +23,10 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 	}
 	merged := proto.CloneOf(directory)
 	merged.EpochTimeMs = advanceEpochTime(now.UnixMilli(), directory.EpochTimeMs)
+	if backup != nil {
+		merged.RestoreSource = wire.NewRestoreSource(backup.Directory)
+	}
 	for _, answer := range answers {
-		if backup != nil {
-			answer = inferRevocations(backup.Directory, answer)
-		}
 		merged = merged.MergeRevocations(answer)
 		if backup == nil || isLaterDirectory(answer, backup.Directory) {
 			addGateways(merged, answer.GetGatewayAddresses())
@@ -61,22 +61,6 @@ func advanceEpochTime(timeMs, earlierMs int64) int64 {
 		return timeMs
 	}
 	return earlierMs + time.Hour.Milliseconds()
-}
-
-// inferRevocations returns answer, which may be nil, with the revocations that it made since saved and did not record,
-// as before catalog version 3. Only a later version of the same epoch shows them.
-func inferRevocations(saved, answer *wire.Directory) *wire.Directory {
-	if answer.GetEpoch() != saved.Epoch || answer.GetVersion() <= saved.Version {
-		return answer
-	}
-	inferred := proto.CloneOf(answer)
-	inferred.CatalogVersion = max(inferred.CatalogVersion, wire.CatalogVersion3)
-	for _, credential := range saved.Credentials {
-		if !slices.ContainsFunc(answer.Credentials, func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }) {
-			inferred.RevokedAccessKeys = append(inferred.RevokedAccessKeys, credential.AccessKey)
-		}
-	}
-	return inferred
 }
 
 // closePublicBuckets ends anonymous reads in a chunk of a backup, because they may have been ended since. It returns the

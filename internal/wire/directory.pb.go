@@ -70,7 +70,7 @@ func (x CredentialLimits_Access) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CredentialLimits_Access.Descriptor instead.
 func (CredentialLimits_Access) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Settings struct {
@@ -274,8 +274,10 @@ type Directory struct {
 	RevokedAccessKeys           []string          `protobuf:"bytes,41,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
 	PeerReadmissionCounts       map[uint64]uint32 `protobuf:"bytes,42,rep,name=peer_readmission_counts,json=peerReadmissionCounts,proto3" json:"peer_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	InvitationReadmissionCounts map[uint64]uint32 `protobuf:"bytes,43,rep,name=invitation_readmission_counts,json=invitationReadmissionCounts,proto3" json:"invitation_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Absent unless the epoch began with the restore of a backup, at catalog version 3.
+	RestoreSource *RestoreSource `protobuf:"bytes,50,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -420,6 +422,92 @@ func (x *Directory) GetInvitationReadmissionCounts() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Directory) GetRestoreSource() *RestoreSource {
+	if x != nil {
+		return x.RestoreSource
+	}
+	return nil
+}
+
+// RestoreSource describes a backup's directory, so that a later one of the lost history shows what changed since.
+type RestoreSource struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochTimeMs int64                  `protobuf:"varint,2,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
+	Version     uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The credentials of a backup from before catalog version 3, whose revocations left no record.
+	AccessKeys []string `protobuf:"bytes,4,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	// The gateways that the lost history cannot register again, because the restored epoch has registered or removed them.
+	KnownGatewayAddresses []string `protobuf:"bytes,5,rep,name=known_gateway_addresses,json=knownGatewayAddresses,proto3" json:"known_gateway_addresses,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RestoreSource) Reset() {
+	*x = RestoreSource{}
+	mi := &file_wire_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSource) ProtoMessage() {}
+
+func (x *RestoreSource) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
+func (*RestoreSource) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreSource) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RestoreSource) GetEpochTimeMs() int64 {
+	if x != nil {
+		return x.EpochTimeMs
+	}
+	return 0
+}
+
+func (x *RestoreSource) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RestoreSource) GetAccessKeys() []string {
+	if x != nil {
+		return x.AccessKeys
+	}
+	return nil
+}
+
+func (x *RestoreSource) GetKnownGatewayAddresses() []string {
+	if x != nil {
+		return x.KnownGatewayAddresses
+	}
+	return nil
+}
+
 type GroupMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
@@ -430,7 +518,7 @@ type GroupMembers struct {
 
 func (x *GroupMembers) Reset() {
 	*x = GroupMembers{}
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +530,7 @@ func (x *GroupMembers) String() string {
 func (*GroupMembers) ProtoMessage() {}
 
 func (x *GroupMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +543,7 @@ func (x *GroupMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMembers.ProtoReflect.Descriptor instead.
 func (*GroupMembers) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupMembers) GetVoters() []string {
@@ -488,7 +576,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +588,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +601,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Credential) GetAccessKey() string {
@@ -555,7 +643,7 @@ type CredentialLimits struct {
 
 func (x *CredentialLimits) Reset() {
 	*x = CredentialLimits{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +655,7 @@ func (x *CredentialLimits) String() string {
 func (*CredentialLimits) ProtoMessage() {}
 
 func (x *CredentialLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +668,7 @@ func (x *CredentialLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialLimits.ProtoReflect.Descriptor instead.
 func (*CredentialLimits) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CredentialLimits) GetAccess() CredentialLimits_Access {
@@ -611,7 +699,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +711,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +724,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BootstrapRequest) GetDirectory() *Directory {
@@ -671,7 +759,7 @@ type WatchDirectoryRequest struct {
 
 func (x *WatchDirectoryRequest) Reset() {
 	*x = WatchDirectoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +771,7 @@ func (x *WatchDirectoryRequest) String() string {
 func (*WatchDirectoryRequest) ProtoMessage() {}
 
 func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +784,7 @@ func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchDirectoryRequest) GetEpoch() uint32 {
@@ -749,7 +837,7 @@ type UpdateDirectoryRequest struct {
 
 func (x *UpdateDirectoryRequest) Reset() {
 	*x = UpdateDirectoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +849,7 @@ func (x *UpdateDirectoryRequest) String() string {
 func (*UpdateDirectoryRequest) ProtoMessage() {}
 
 func (x *UpdateDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +862,7 @@ func (x *UpdateDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateDirectoryRequest) GetAddGateway() string {
@@ -915,7 +1003,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1015,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1028,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Redundancy) GetTarget() uint32 {
@@ -974,7 +1062,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1074,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1087,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -1024,7 +1112,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1124,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1137,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -1097,7 +1185,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1197,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1210,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1151,7 +1239,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1251,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1264,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1212,7 +1300,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x87\b\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xcc\b\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1230,13 +1318,21 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\repoch_time_ms\x18( \x01(\x03R\vepochTimeMs\x12.\n" +
 	"\x13revoked_access_keys\x18) \x03(\tR\x11revokedAccessKeys\x12k\n" +
 	"\x17peer_readmission_counts\x18* \x03(\v23.holdfast.wire.Directory.PeerReadmissionCountsEntryR\x15peerReadmissionCounts\x12}\n" +
-	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x1aH\n" +
+	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
+	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +
 	" InvitationReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\rRestoreSource\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
+	"\repoch_time_ms\x18\x02 \x01(\x03R\vepochTimeMs\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vaccess_keys\x18\x04 \x03(\tR\n" +
+	"accessKeys\x126\n" +
+	"\x17known_gateway_addresses\x18\x05 \x03(\tR\x15knownGatewayAddresses\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\"\x95\x01\n" +
@@ -1319,49 +1415,51 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
 	(*Clock)(nil),                  // 2: holdfast.wire.Clock
 	(*Directory)(nil),              // 3: holdfast.wire.Directory
-	(*GroupMembers)(nil),           // 4: holdfast.wire.GroupMembers
-	(*Credential)(nil),             // 5: holdfast.wire.Credential
-	(*CredentialLimits)(nil),       // 6: holdfast.wire.CredentialLimits
-	(*BootstrapRequest)(nil),       // 7: holdfast.wire.BootstrapRequest
-	(*WatchDirectoryRequest)(nil),  // 8: holdfast.wire.WatchDirectoryRequest
-	(*UpdateDirectoryRequest)(nil), // 9: holdfast.wire.UpdateDirectoryRequest
-	(*Redundancy)(nil),             // 10: holdfast.wire.Redundancy
-	(*ProgramVersion)(nil),         // 11: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 12: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 13: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 14: holdfast.wire.ImportHistoryRequest
-	nil,                            // 15: holdfast.wire.Directory.PeerReadmissionCountsEntry
-	nil,                            // 16: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	(*PeerSpec)(nil),               // 17: holdfast.wire.PeerSpec
+	(*RestoreSource)(nil),          // 4: holdfast.wire.RestoreSource
+	(*GroupMembers)(nil),           // 5: holdfast.wire.GroupMembers
+	(*Credential)(nil),             // 6: holdfast.wire.Credential
+	(*CredentialLimits)(nil),       // 7: holdfast.wire.CredentialLimits
+	(*BootstrapRequest)(nil),       // 8: holdfast.wire.BootstrapRequest
+	(*WatchDirectoryRequest)(nil),  // 9: holdfast.wire.WatchDirectoryRequest
+	(*UpdateDirectoryRequest)(nil), // 10: holdfast.wire.UpdateDirectoryRequest
+	(*Redundancy)(nil),             // 11: holdfast.wire.Redundancy
+	(*ProgramVersion)(nil),         // 12: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 13: holdfast.wire.Observation
+	(*PeerRecord)(nil),             // 14: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 15: holdfast.wire.ImportHistoryRequest
+	nil,                            // 16: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 17: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	(*PeerSpec)(nil),               // 18: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
-	4,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
-	5,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	15, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
-	16, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	6,  // 6: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 7: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 8: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	5,  // 9: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 10: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	10, // 11: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 12: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	13, // 13: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	17, // 14: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	12, // 15: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
+	6,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
+	16, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	17, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
+	7,  // 7: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 8: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 9: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 10: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 11: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	11, // 12: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 13: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	14, // 14: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	18, // 15: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	13, // 16: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1370,14 +1468,14 @@ func file_wire_directory_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
-	file_wire_directory_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

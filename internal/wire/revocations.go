@@ -8,18 +8,22 @@ import (
 
 // MergeRevocations returns d with the revocations that other has and d has lost, or d itself if there are none. other may
 // be nil, older or newer than d, or of another history: a revocation that d has undone by a readmission is ignored.
+// After a restore, it also adds the gateways that registered after the backup.
 func (d *Directory) MergeRevocations(other *Directory) *Directory {
-	// Earlier versions do not count readmissions.
-	if d == nil || d == other || !other.HasCatalogVersion(CatalogVersion3) {
+	if d == nil || other == nil || d == other {
 		return d
 	}
 	merged := proto.CloneOf(d)
-	merged.RevokedAccessKeys = appendMissing(merged.RevokedAccessKeys, other.RevokedAccessKeys)
-	lostKeys := merged.RevokedAccessKeys[len(d.RevokedAccessKeys):]
-	merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *Credential) bool { return slices.Contains(lostKeys, credential.AccessKey) })
-	merged.ClosedInvitationIds = appendMissing(merged.ClosedInvitationIds, other.ClosedInvitationIds)
-	mergeRevokedIDs(&merged.RevokedPeerIds, &merged.PeerReadmissionCounts, other.RevokedPeerIds, other.PeerReadmissionCounts)
-	mergeRevokedIDs(&merged.RevokedInvitationIds, &merged.InvitationReadmissionCounts, other.RevokedInvitationIds, other.InvitationReadmissionCounts)
+	merged.mergeLostGateways(other)
+	// Earlier versions do not count readmissions.
+	if other = d.RestoreSource.inferRevocations(other); other.HasCatalogVersion(CatalogVersion3) {
+		merged.RevokedAccessKeys = appendMissing(merged.RevokedAccessKeys, other.RevokedAccessKeys)
+		lostKeys := merged.RevokedAccessKeys[len(d.RevokedAccessKeys):]
+		merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *Credential) bool { return slices.Contains(lostKeys, credential.AccessKey) })
+		merged.ClosedInvitationIds = appendMissing(merged.ClosedInvitationIds, other.ClosedInvitationIds)
+		mergeRevokedIDs(&merged.RevokedPeerIds, &merged.PeerReadmissionCounts, other.RevokedPeerIds, other.PeerReadmissionCounts)
+		mergeRevokedIDs(&merged.RevokedInvitationIds, &merged.InvitationReadmissionCounts, other.RevokedInvitationIds, other.InvitationReadmissionCounts)
+	}
 	if proto.Equal(merged, d) {
 		return d
 	}
@@ -65,10 +69,13 @@ func appendMissing[Element comparable](list, additions []Element) []Element {
 	return list
 }
 
-// RecordRevocations keeps, for MergeRevocations, the evidence of what request revokes or readmits. It precedes the change.
+// RecordRevocations keeps, for MergeRevocations, the evidence of what request revokes, readmits or removes. It precedes the change.
 func (d *Directory) RecordRevocations(request *UpdateDirectoryRequest) {
 	if slices.ContainsFunc(d.Credentials, func(credential *Credential) bool { return credential.AccessKey == request.RemoveAccessKey }) {
 		d.RevokedAccessKeys = appendMissing(d.RevokedAccessKeys, []string{request.RemoveAccessKey})
+	}
+	if source := d.RestoreSource; source != nil && request.RemoveGateway != "" {
+		source.KnownGatewayAddresses = appendMissing(source.KnownGatewayAddresses, []string{request.RemoveGateway})
 	}
 	if id := request.ReadmitPeerId; slices.Contains(d.RevokedPeerIds, id) {
 		setCount(&d.PeerReadmissionCounts, id, d.PeerReadmissionCounts[id]+1)

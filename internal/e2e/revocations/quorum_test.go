@@ -161,3 +161,24 @@ func TestOldDiskWithoutTombstoneEndsPublicReads(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleCoordinator)...)
 	c.WaitUntil(checkStatus("/v1/files/"+kept.Hash, http.StatusOK))
 }
+
+// Anonymous reads await no confirmation, so the peers' restart does not prevent this one.
+func TestPublicReadOfDeleteThatEveryReachablePeerMissed(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.PublicRead, options.Peers = 1, true, localcluster.GeneratePeers(3)
+	})
+	file := c.Upload(clustertest.MakeContent(1000))
+	loseChange(c, file, stopPeers, c.ListNodes(localcluster.RolePeer), nil, func() { deleteFile(c, file) })
+	refusal := clustertest.Poll(time.Minute, func() error {
+		response, err := c.SendRequest(0, http.MethodGet, "/v1/files/"+file.Hash, nil, "Authorization", "")
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("the read has status %d", response.StatusCode)
+		}
+		return err
+	})
+	var symptom error
+	if refusal == nil {
+		symptom = errors.New("the deleted file is served")
+	}
+	testutil.ExpectFailure(t, "an anonymous read of a file whose delete no running server and no reachable peer has", symptom)
+}
