@@ -61,6 +61,6 @@ func TestDeleteAwaitsGatewayThatRestoreMissed(t *testing.T) {
 	c.removeStoppedGateway()
 	c.ApplyToNodes(c.KillNode, c.gateways[0])
 	c.ApplyToNodes(c.StartNode, c.gateways[0])
-	c.revokeCredential(c.createCredential("waits for the remaining gateway only"))
+	c.waitForStatus(http.StatusOK, 0, originalPath) // The peers have shown their records again.
 	c.waitForGatewayCount(1)
 }
