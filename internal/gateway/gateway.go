@@ -60,12 +60,12 @@ type Gateway struct {
 	getWitnessedTombstone func() *wire.Tombstone
 	isRemovalWitnessed    func() bool
 
-	cache     *locationCache
-	reader    *read.Reader
-	spool     *spool
-	health    *health.Table
-	locator   *locator
-	admission *admissionControl
+	cache                *locationCache
+	reader               *read.Reader
+	spool                *spool
+	health               *health.Table
+	locator, slowLocator *locator
+	admission            *admissionControl
 
 	uploadMemory                              admission.Budget
 	backgroundUploads                         cancelQueue
@@ -145,8 +145,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
-	g.locator = newLocator(g)
-	g.startGoroutine(g.locator.runRounds)
+	g.locator, g.slowLocator = startLocator(g, locateCallTimeout), startLocator(g, slowLocateCallTimeout)
 	g.startGoroutine(g.syncTombstoneFile)
 	g.startGoroutine(func() {
 		if directory, err := g.cluster.WaitForDirectory(g.ctx); err == nil {

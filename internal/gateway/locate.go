@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ const (
 	maxLocateCalls       = 512
 	locateCallTimeout    = time.Second
 	searchTimeout        = 5 * time.Second
+	// slowLocateCallTimeout applies to the search that follows one in which a peer did not answer. It is below searchTimeout.
+	slowLocateCallTimeout = 4500 * time.Millisecond
 	// While a check of claims is running, those that arrived since get their own after claimHedgeDelay.
 	claimHedgeDelay = 100 * time.Millisecond
 	// A slow fetch from the holders that a search found repeats the search every searchRefreshInterval.
@@ -37,14 +40,17 @@ const (
 
 // locator finds files by asking every online peer, for use when the catalog gives no current answer.
 type locator struct {
-	gateway  *Gateway
-	searches chan *search
+	gateway     *Gateway
+	searches    chan *search
+	callTimeout time.Duration
 }
 
 // search receives the claims about one file. The round closes claims when every peer has answered or timed out.
 type search struct {
 	id     crypt.FileID
 	claims chan claim
+	// hasTimeout is set, before claims is closed, if a peer did not answer in time.
+	hasTimeout *atomic.Bool
 }
 
 // claim is a peer's unverified statement that it has a file.
@@ -53,13 +59,32 @@ type claim struct {
 	size                         int64
 }
 
-func newLocator(g *Gateway) *locator {
-	return &locator{gateway: g, searches: make(chan *search, maxQueuedSearches)}
+// startLocator returns a locator that runs until the gateway closes.
+func startLocator(g *Gateway, callTimeout time.Duration) *locator {
+	l := &locator{gateway: g, searches: make(chan *search, maxQueuedSearches), callTimeout: callTimeout}
+	g.startGoroutine(l.runRounds)
+	return l
+}
+
+// searchPeers returns a location whose size a chunk has authenticated, or nil. A silent peer delays a search that finds
+// the file by at most locateCallTimeout. Only a failed search waits longer, because that peer may be a slow holder.
+func (g *Gateway) searchPeers(shard *shard, key lookupKey) *location {
+	var hasTimeout atomic.Bool
+	file := g.locator.locateFile(shard, key, &hasTimeout)
+	// With a lease, the failed fetch has already waited for the current holders.
+	if file != nil || !hasTimeout.Load() || key.mode == lookupPeers && shard.hasLease() {
+		return file
+	}
+	if file = g.slowLocator.locateFile(shard, lookupKey{key.id, lookupFast}, &hasTimeout); file != nil {
+		return file
+	}
+	// Later reads share this search, so it must find a holder that connected during the wait.
+	return g.locator.locateFile(shard, key, &hasTimeout)
 }
 
 // startSearch returns the claims of the next round, or nil if too many searches are queued.
-func (l *locator) startSearch(id crypt.FileID) <-chan claim {
-	pending := &search{id: id, claims: make(chan claim, maxClaims)}
+func (l *locator) startSearch(id crypt.FileID, hasTimeout *atomic.Bool) <-chan claim {
+	pending := &search{id: id, claims: make(chan claim, maxClaims), hasTimeout: hasTimeout}
 	select {
 	case l.searches <- pending:
 		return pending.claims
@@ -68,12 +93,12 @@ func (l *locator) startSearch(id crypt.FileID) <-chan claim {
 	}
 }
 
-// locateFile returns a location whose size a chunk has authenticated, or nil.
-func (l *locator) locateFile(shard *shard, key lookupKey) *location {
+// locateFile is one search of searchPeers. It sets hasTimeout if a peer did not answer in time.
+func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Bool) *location {
 	ctx, cancel := context.WithTimeout(l.gateway.ctx, claimCheckTimeout)
 	defer cancel()
 	cacheVersion := shard.cacheVersion.Load()
-	arrivals := l.startSearch(key.id)
+	arrivals := l.startSearch(key.id, hasTimeout)
 	if arrivals == nil {
 		return nil
 	}
@@ -113,7 +138,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey) *location {
 		case <-arrivalTimer.C:
 			// Later reads share this search, so it must find a holder that connects during a slow check.
 			if arrivals = nil; verified == nil && runningCount > 0 {
-				arrivals = l.startSearch(key.id)
+				arrivals = l.startSearch(key.id, hasTimeout)
 				arrivalTimer.Reset(searchTimeout)
 			}
 		case <-hedges.C:
@@ -190,7 +215,9 @@ func (l *locator) runRounds() {
 			l.runRound(batch, peerIDs)
 			return nil
 		})
-		syncutil.Sleep(g.ctx, max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond))
+		// Longer rounds start less often, so that no more of them overlap.
+		interval := max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond)
+		syncutil.Sleep(g.ctx, time.Duration(float64(interval)*l.callTimeout.Seconds()/locateCallTimeout.Seconds()))
 	}
 }
 
@@ -201,27 +228,36 @@ func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
 		request.FileIds = append(request.FileIds, id[:])
 	}
 	var calls errgroup.Group
+	var hasTimeout atomic.Bool
 	calls.SetLimit(maxLocateCalls)
 	for _, peerID := range peerIDs {
 		calls.Go(func() error {
-			l.askPeer(peerID, request, batch)
+			if !l.askPeer(peerID, request, batch) {
+				hasTimeout.Store(true)
+			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // The calls return no error.
 	for _, searches := range batch {
 		for _, pending := range searches {
+			if hasTimeout.Load() {
+				pending.hasTimeout.Store(true)
+			}
 			close(pending.claims)
 		}
 	}
 }
 
-func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[crypt.FileID][]*search) {
-	ctx, cancel := context.WithTimeout(l.gateway.ctx, locateCallTimeout)
+// askPeer reports whether the call ended before its timeout.
+func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[crypt.FileID][]*search) bool {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(l.gateway.ctx, l.callTimeout)
 	defer cancel()
 	answer, err := wire.Locate.Call(ctx, l.gateway.peers.Route(peerID), request)
 	if err != nil {
-		return
+		// A relay or the peer may report the deadline just before ctx does.
+		return time.Since(startedAt) < l.callTimeout/2
 	}
 	isClaimed := map[crypt.FileID]bool{}
 	for _, located := range answer.Files {
@@ -238,4 +274,5 @@ func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[
 			}
 		}
 	}
+	return true
 }

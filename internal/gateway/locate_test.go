@@ -40,3 +40,25 @@ func TestSlowFetchFindsTheHoldersThatAnsweredLate(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// A saturated uplink or a busy machine delays an answer like that.
+func TestHolderWithLongRoundTripIsFoundWithoutCatalog(t *testing.T) {
+	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		known, unknown := c.addFile(1, 1000, 1), c.addFile(2, 1001, 1)
+		c.peers[0].latency.Store(int64(1500 * time.Millisecond))
+		expectRead(t, g, known, nil)
+		c.stopCoordinators()
+		expectQuickRead(t, g, unknown, 10*time.Second)
+	})
+}
+
+func TestHolderThatConnectsDuringRepeatedSearchIsFound(t *testing.T) {
+	runSimulation(t, 2, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 1000, 2)
+		c.peers[0].latency.Store(int64(time.Hour))
+		c.peers[1].isStopped.Store(true)
+		c.stopCoordinators()
+		time.AfterFunc(3*time.Second, func() { c.peers[1].isStopped.Store(false) })
+		expectQuickRead(t, g, file, 10*time.Second)
+	})
+}

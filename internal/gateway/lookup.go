@@ -223,7 +223,7 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 		return resolution{}, fmt.Errorf("%w: the peers show that this gateway's disk lacks deletes", ErrUnavailable)
 	}
 	if file == nil || s.isDeleted(file) {
-		file = g.locator.locateFile(s, key)
+		file = g.searchPeers(s, key)
 	}
 	if file == nil {
 		return resolution{}, fmt.Errorf("%w: no current copy was found", ErrUnavailable)
