@@ -38,10 +38,16 @@ func newCachedFixture(t *testing.T, file testFile) (*fixture, *os.File) {
 func TestCachedReadEqualsRead(t *testing.T) {
 	file := makeFile(1, 1, 3*chunkSize+100)
 	f, _ := newCachedFixture(t, file)
-	random := rand.New(rand.NewPCG(1, 1))
+	// cachestat can undercount, so all ranges together may be refused maxRefusalCount times. Each must then be served.
+	const maxRefusalCount = 2
+	random, refusalCount := rand.New(rand.NewPCG(1, 1)), 0
 	for range 200 {
 		offset, length := random.IntN(len(file.data)), 1+random.IntN(1<<random.IntN(20))
-		actual, ok := f.readCached(file, offset, length)
+		request := &wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Offset: int64(offset), Length: int64(length)}
+		actual, ok := f.ReadCached(request)
+		for ; !ok && refusalCount < maxRefusalCount; refusalCount++ {
+			actual, ok = f.ReadCached(request)
+		}
 		f.expectTrue(ok && bytes.Equal(actual, file.data[offset:min(offset+length, len(file.data))]), "%d bytes at %d differ; served: %v", length, offset, ok)
 	}
 	for _, test := range []struct{ offset, length int }{{-1, 1}, {0, -1}, {0, wire.PartSize + 1}, {len(file.data) + 1, 1}} {

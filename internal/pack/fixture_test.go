@@ -95,11 +95,14 @@ func (f *fixture) open() {
 	if f.disk != nil {
 		options.FileSystem = f.disk
 	}
-	store, err := Open(f.dataDirectory, options)
+	openStore := newStore
+	if f.hasWorkers {
+		openStore = Open
+	}
+	store, err := openStore(f.dataDirectory, options)
 	f.expectCode(err, link.CodeOK)
 	if f.Store = store; !f.hasWorkers {
-		store.cancel()
-		store.workers.Wait()
+		store.cancel = func() {}
 	}
 }
 

@@ -124,7 +124,9 @@ func TestStartReadsOnlyIndexesAndBoundsOpenFiles(t *testing.T) {
 	f.expectTrue(f.disk.openCount <= maxOpenFiles+1, "%d files are open", f.disk.openCount)
 	f.disk.readBytes = 0
 	f.restart()
-	f.expectTrue(f.disk.readBytes <= 2*maxOpenFiles*(firstBlockOffset+getBlockSize(0)), "start read %d bytes", f.disk.readBytes)
+	f.loadRemainingPacks(t.Context())
+	const indexCopyBytes = 2 * slotSize
+	f.expectTrue(f.disk.readBytes <= 2*maxOpenFiles*(firstBlockOffset+getBlockSize(0)+indexCopyBytes), "start read %d bytes", f.disk.readBytes)
 	f.Close()
 	f.expectTrue(f.disk.openCount == 0, "%d files are open after Close", f.disk.openCount)
 }
