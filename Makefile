@@ -13,12 +13,13 @@ demo: build
 
 # For example: make test TEST_FLAGS='-race -run Range'
 # Go's cache of results does not know that the cluster tests build the program, so -count turns it off.
+# On two cores, internal/e2e takes over 10 minutes.
 test:
-	$(GO) test -count 1 -timeout 10m $(TEST_FLAGS) ./...
+	$(GO) test -count 1 -timeout 30m $(TEST_FLAGS) ./...
 
 # The race detector slows the random fault simulation, so that runs fewer seeds here unless RACE_SEEDS is 200.
 test-race:
-	$(MAKE) test TEST_FLAGS='-race -timeout 20m -skip TestRandomFaultsKeepPromisesAndConverge'
+	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
 	$(GO) test -timeout 30m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.

@@ -107,9 +107,12 @@ func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
 			_, servedBytes := c.collectServedBytes()
 			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.content))))
 			t.Logf("%d reads through 3 gateways fetched the file %.2f times", readerCount, fetchedCopies)
-			// Hedges on a loaded machine add fetches.
-			if fetchedCopies < expectedCopies || fetchedCopies > 3*expectedCopies {
-				t.Errorf("the file was fetched %.2f times; expected about %v", fetchedCopies, expectedCopies)
+			// On a loaded machine, each gateway may skip a silent owner, and hedges add one chunk or one request each.
+			latencyHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="latency"}`)
+			stallHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="stall"}`)
+			hedgedCopies := latencyHedges*crypt.ChunkSize/float64(len(file.content)) + stallHedges
+			if fetchedCopies < expectedCopies || fetchedCopies > float64(len(gateways))+hedgedCopies+0.01 {
+				t.Errorf("the file was fetched %.2f times, at most %.2f by hedges; expected about %v", fetchedCopies, hedgedCopies, expectedCopies)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
-// sumGatewayCounter adds up an unlabelled metric of every gateway.
+// sumGatewayCounter adds up a series of every gateway.
 func (c *testCluster) sumGatewayCounter(name string) (total float64) {
 	for _, gatewayURL := range c.Manifest().Gateways {
 		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, gatewayURL+"/metrics", nil)
@@ -33,23 +34,22 @@ func (c *testCluster) sumGatewayCounter(name string) (total float64) {
 	return total
 }
 
-// A loaded machine can delay a dial or a gateway, and the bytes then take another route, so a file may exceed the bound.
-// Wrong routing would let a file pass only by the luck of its owners, and so not several in a row.
+// A loaded machine can delay a dial or a gateway, and the bytes then take another route. So the test has a fixed number of
+// files, and most must meet the bound. With wrong routing a file meets it only by the luck of its owners.
 func TestFileIsWrittenAndReadWithFewBytesBetweenGateways(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.GatewayCacheBytes = 5, 64<<20 })
 	countBytes := func() float64 {
 		return c.sumGatewayCounter("holdfast_gateway_relayed_bytes_total") + c.sumGatewayCounter("holdfast_gateway_server_payload_bytes_total")
 	}
-	const size, expectedPassCount = owner.BlockBytes * 3 / 2, 3
-	c.waitUntil(func() error {
-		for range expectedPassCount {
-			before := countBytes()
-			c.require(c.checkRead(c.upload(makeContent(size))))
-			share := (countBytes() - before) / size
-			if t.Logf("gateways exchanged %.2f times the file's size", share); share > 0.15 {
-				return fmt.Errorf("the share is %.2f; expected at most 0.15 for %d files in a row", share, expectedPassCount)
-			}
-		}
-		return nil
-	})
+	const size, fileCount, minPassCount, maxShare = owner.BlockBytes * 3 / 2, 12, 8, 0.15
+	var shares []float64
+	for range fileCount {
+		before := countBytes()
+		c.require(c.checkRead(c.upload(makeContent(size))))
+		shares = append(shares, (countBytes()-before)/size)
+	}
+	t.Logf("gateways exchanged %.2f times the files' sizes", shares)
+	if slices.Sort(shares); shares[minPassCount-1] > maxShare {
+		t.Errorf("expected a share of at most %v for %d of %d files", maxShare, minPassCount, fileCount)
+	}
 }
