@@ -58,7 +58,7 @@ func (t *timeline) listRestarts() (periods restarts) {
 	servers = slices.DeleteFunc(slices.Compact(servers), t.isPeer)
 	for _, fault := range t.faults {
 		for _, server := range servers {
-			if faultEffects[fault.Kind]&restartsProcess != 0 && fault.affects(server) {
+			if faultEffects[fault.Kind]&restartsProcess != 0 && fault.affects(server) && (!fault.failsOnlyWrites() || t.isCoordinator(server)) {
 				periods = append(periods, restart{interval{fault.Start, maxTime}, server, fault.End, t.findPeerConfirmation(fault, server, times)})
 			}
 		}

@@ -184,10 +184,12 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 	return nil, fmt.Errorf("unknown fault kind %q", planned.Kind)
 }
 
-// healWriteErrors gives a node that exits because of a write error the time to do so.
+// healWriteErrors gives a coordinator that exits because of a write error the time to do so. No other node may exit.
 func (t *testbed) healWriteErrors(name string, err error) error {
 	if slices.Contains(t.coordinators, name) {
 		time.Sleep(time.Second)
+	} else if !t.IsNodeRunning(name) {
+		t.recordCrash(name, getTime())
 	}
 	return err
 }

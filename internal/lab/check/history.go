@@ -79,6 +79,8 @@ type Operation struct {
 	IsAudit    bool
 	// BodyBytes is the length of a successful answer.
 	BodyBytes int
+	// TransferTime is how long the slowest uplink needs for the bytes that a read asked for. It is zero without a limit.
+	TransferTime time.Duration
 	// Mismatch says how a successful answer differed from the uploaded content.
 	Mismatch string
 	// Message is the error of a failed request.

@@ -2,11 +2,14 @@ package check
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
@@ -26,7 +29,9 @@ type NameOperation struct {
 	Start, End Time
 	Status     int
 	// Value is the content that was written or read. It is empty for a delete and for an absent object.
-	Value   string
+	Value string
+	// File is the content of a put.
+	File    FileKey
 	IsAudit bool
 	// IsMultipart marks a put that is the completion of a multipart upload.
 	IsMultipart bool
@@ -63,6 +68,13 @@ func (w *Workload) drawUniqueValue(random *rand.Rand) string {
 }
 
 func (w *Workload) recordNameOperation(operation NameOperation) {
+	if operation.Method == MethodPut {
+		content := []byte(operation.Value)
+		if rest, ok := strings.CutPrefix(operation.Value, largeValuePrefix); ok {
+			content = slices.Concat(w.largePart, []byte(rest))
+		}
+		operation.File = getFileKey(w.options.Key.ComputeFileID(sha256.Sum256(content)))
+	}
 	w.recorder.record(func(h *History) { h.NameOperations = append(h.NameOperations, operation) })
 }
 

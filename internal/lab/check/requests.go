@@ -35,6 +35,11 @@ type request struct {
 	isAudit        bool
 }
 
+// getMaxBodyBytes returns the most bytes of the file that the answer can have.
+func (r request) getMaxBodyBytes() int {
+	return map[Method]int{MethodGet: len(r.file.content), MethodRange: r.length, MethodPlayer: min(maxPlayerBytes, len(r.file.content)-r.offset)}[r.method]
+}
+
 func (w *Workload) sendHTTPRequest(method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
 	return w.sendWithToken(w.options.Token, method, url, byteRange, body)
 }
@@ -95,7 +100,12 @@ func (w *Workload) performOperation(r request) Operation {
 	case MethodGet, MethodList:
 	}
 	operation := Operation{File: r.file.key, Gateway: w.gatewayNames[r.gatewayIndex], Method: r.method, IsAudit: r.isAudit, Start: getTime()}
-	response, answer, err := w.sendHTTPRequest(method, url, byteRange, body) //nolint:bodyclose // sendHTTPRequest closes it.
+	if w.options.MinUplink > 0 {
+		operation.TransferTime = time.Duration(r.getMaxBodyBytes()) * time.Second / time.Duration(w.options.MinUplink)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+2*operation.TransferTime)
+	defer cancel()
+	response, answer, err := w.sendWithContext(ctx, w.options.Token, method, url, byteRange, body) //nolint:bodyclose // sendWithContext closes it.
 	operation.End = getTime()
 	switch {
 	case response == nil && isDialError(err):
@@ -103,7 +113,7 @@ func (w *Workload) performOperation(r request) Operation {
 	case err != nil:
 		operation.Message = err.Error()
 		if response != nil && r.method >= MethodGet && isSuccess(response.StatusCode) {
-			operation.Message = truncatedBodyMessage
+			operation.Message = "the body ended early"
 		}
 	case isSuccess(response.StatusCode):
 		operation.Status, operation.IsCacheHit = response.StatusCode, response.Header.Get("X-Cache") == "hit"
@@ -124,8 +134,6 @@ func isDialError(err error) bool {
 	var networkError *net.OpError
 	return errors.As(err, &networkError) && networkError.Op == "dial"
 }
-
-const truncatedBodyMessage = "the body ended early"
 
 func isSuccess(status int) bool { return status/100 == 2 }
 

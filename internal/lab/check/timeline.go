@@ -71,6 +71,9 @@ func (f *Fault) affectsAny(isSelected func(string) bool) bool {
 	return len(f.Nodes) == 0 || slices.ContainsFunc(f.Nodes, isSelected)
 }
 
+// failsOnlyWrites reports whether the fault leaves the disk readable. Only a coordinator may exit because of such a fault.
+func (f *Fault) failsOnlyWrites() bool { return f.Kind == faultFullDisk || f.Kind == faultWriteErrors }
+
 func isAnyNode(string) bool { return true }
 
 // separates reports whether a partition has the two nodes on different sides.
@@ -160,17 +163,22 @@ func (t *timeline) isFaultFree(start, end Time) bool {
 	return !t.wasImpaired(isAnyNode, start, end)
 }
 
+// mayStopReads reports whether a fault can have kept a peer or a gateway from serving reads, which need no writable disk.
+func (t *timeline) mayStopReads(node string, start, end Time) bool {
+	return t.hasMatchingFault(stopsService, start, end, func(f *Fault) bool { return f.affects(node) && !f.failsOnlyWrites() })
+}
+
 // isReachable reports whether the gateway certainly had a route to the peer throughout. A peer is linked to two
 // gateways, so it has a route while at most one gateway is unusable.
 func (t *timeline) isReachable(gateway, peer string, start, end Time) bool {
 	start -= t.recoveryTime
-	if t.hasFault(gateway, stopsService, start, end) || t.hasFault(peer, stopsService, start, end) {
+	if t.mayStopReads(gateway, start, end) || t.mayStopReads(peer, start, end) {
 		return false
 	}
 	unusableCount := 0
 	for _, relay := range t.gateways {
 		isCut := func(f *Fault) bool { return f.separates(relay, peer) || f.separates(relay, gateway) }
-		if t.hasFault(relay, stopsService, start, end) || t.hasMatchingFault(cutsLinks, start, end, isCut) {
+		if t.mayStopReads(relay, start, end) || t.hasMatchingFault(cutsLinks, start, end, isCut) {
 			unusableCount++
 		}
 	}

@@ -273,12 +273,12 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	case o.Status == http.StatusNotFound && o.Method == MethodDelete:
 		otherDeletes := slices.DeleteFunc(slices.Clone(f.fencedDeletes), func(i interval) bool { return i == interval{o.Start, o.End} })
 		_, mustExist := findCertainWrite(f.storedPuts, otherDeletes, o.Start, o.End)
-		v.require(RuleNotFound, !mustExist || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
+		v.require(RuleNotFound, !mustExist, f.key, o.Start, describe)
 	case o.Status == http.StatusNotFound && isRead:
 		_, mustExist := findCertainWrite(f.storedPuts, f.fencedDeletes, o.Start, o.End)
-		v.require(RuleNotFound, !mustExist || v.mayBeOnlyOnExpiredPeers(f, o), f.key, o.Start, describe)
-	case o.Message == truncatedBodyMessage:
-		v.require(RuleExactRead, v.hasFault(o.Gateway, anyOutage, o.Start, o.End), f.key, o.Start, describe)
+		v.require(RuleNotFound, !mustExist, f.key, o.Start, describe)
+	case o.Status == statusNoAnswer && isRead:
+		v.require(RuleExactRead, v.mayStopReads(o.Gateway, o.Start, o.End), f.key, o.Start, describe)
 	default:
 		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable
 		v.require(RuleExactRead, isExplicit, f.key, o.Start, describe)
@@ -305,34 +305,57 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 		return
 	}
 	if _, isDeleted := findCertainWrite(f.confirmedDeletes, f.puts, o.Start, o.End); isDeleted && !isStale {
-		v.report.Paths["reads of files whose delete a rollback may have undone"]++
+		if isStale = !v.mayHaveMissedDelete(f, o); !isStale {
+			v.report.Paths["reads of files whose delete a rollback may have undone"]++
+		}
 	}
 	v.require(RuleDeleteVisible, !isStale, f.key, o.Start, func() string { return v.describeOperation(o) })
 }
 
-// checkReadability requires success within twice the recovery time, so a read cannot pass by waiting for a fault to end.
+// checkReadability requires success within twice the recovery time, so a read cannot pass by waiting for a fault to end,
+// or within twice the time that the slowest uplink needs for its bytes.
 func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
-	put, _ := findCertainWrite(f.storedPuts, f.deletes, o.Start, o.End)
-	end := min(o.End, o.Start+2*v.recoveryTime)
-	isRefused, exemption := o.Status == http.StatusServiceUnavailable, "failed reads without a provably reachable holder"
-	for _, s := range f.spans {
-		// A copy that may predate a delete or an aborted upload may be of a dead generation.
-		if !s.isCertain(o.Start, end) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, end) ||
-			!v.isReachable(o.Gateway, s.peer, o.Start, end) {
-			continue
-		}
-		if isRefused && v.restarts.mayRefuseReads(o.Gateway, o.Start, end) {
-			exemption = "reads refused by a gateway whose disk may be unconfirmed"
-			break
-		}
-		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {
-			return fmt.Sprintf("%s had an intact copy and a route, but %s", s.peer, v.describeOperation(o))
-		})
-		return
+	end := min(o.End, o.Start+2*max(v.recoveryTime, o.TransferTime))
+	holder, exemption := v.findReachableHolder(f, o, end), "failed reads without a provably reachable holder"
+	if holder != nil && o.Status == http.StatusServiceUnavailable && v.restarts.mayRefuseReads(o.Gateway, o.Start, end) {
+		holder, exemption = nil, "reads refused by a gateway whose disk may be unconfirmed"
 	}
-	if !isSuccess(o.Status) {
+	if holder != nil {
+		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {
+			return fmt.Sprintf("%s had an intact copy and a route, but %s", holder.peer, v.describeOperation(o))
+		})
+	} else if !isSuccess(o.Status) {
 		v.report.Paths[exemption]++
 	}
+}
+
+// findReachableHolder returns a copy that the read's gateway could reach until end, or nil unless some such copy is
+// certainly of the acknowledged generation.
+func (v *verifier) findReachableHolder(f *fileHistory, o *Operation, end Time) (holder *span) {
+	put, _ := findCertainWrite(f.storedPuts, f.deletes, o.Start, o.End)
+	var unreadable []string
+	for _, s := range f.spans {
+		isReadable := s.isCertain(o.Start, end) && !v.hasFault(s.peer, altersDisk, s.notBefore, end) && v.isReachable(o.Gateway, s.peer, o.Start, end)
+		switch {
+		case isReadable && !v.mayBeDeadGeneration(f, s, put.end):
+			return s
+		case isReadable && s.notBefore <= put.end:
+			holder = s
+		case s.isPossible(put.start, put.end):
+			unreadable = append(unreadable, s.peer)
+		}
+	}
+	for peer := range v.peers {
+		// Such a fault can remove a copy before any sample shows it.
+		if v.hasFault(peer, altersDisk, put.start, v.findNextSample(peer, put.end)) {
+			unreadable = append(unreadable, peer)
+		}
+	}
+	// Three groups had the generation at the acknowledgement, so it is readable unless the unreadable copies span three.
+	if v.countSpread(unreadable).groups >= requiredGroupCount {
+		return nil
+	}
+	return holder
 }
 
 // mayBeDeadGeneration reports whether a copy may belong to a generation that was deleted or aborted before the time.

@@ -129,7 +129,8 @@ func (v *verifier) checkRemovals(f *fileHistory) {
 				remaining, isVerifiable = append(remaining, peer), isVerifiable || !v.wasDown(peer, decisionTime, s.notAfter)
 			}
 		}
-		mayBeDead := f.mayBeDeleted(minTime, s.notAfter) || v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, s.notAfter)
+		mayBeDead := f.mayBeDeleted(v.findDecisionTime(s.peer, s.notBefore, s.from), s.notAfter) ||
+			v.mayBeDeadGeneration(f, s, put.end) || v.hasFault(s.peer, altersDisk, s.notBefore, s.notAfter)
 		keepsSpread := v.countSpread(remaining).groups >= requiredGroupCount
 		isSatisfied := mayBeDead && keepsSpread
 		// An upload drops copies before it writes one for each missing group.
@@ -168,7 +169,7 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 		return other != s && other.isPossible(start, end) && v.mayBeExpired(other.peer, start, end) && !v.wasDown(other.peer, start, end)
 	}):
 		return "copies dropped for another holder's return"
-	case v.hasMatchingFault(stopsService, start, end, func(fault *Fault) bool { return fault.Kind == faultReadErrors && fault.affects(s.peer) }):
+	case v.mayBeEvictedAsUnreadable(f, s, start):
 		return "copies evicted from peers that failed to read"
 	case f.mayBeUploadedAgain(start, end):
 		return "copies replaced by an upload of known content"
@@ -177,6 +178,19 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 		return "copies trimmed by recover"
 	}
 	return ""
+}
+
+// mayBeEvictedAsUnreadable reports whether the copy's peer had read errors since start, and the file was at the limit or
+// had target other copies.
+func (v *verifier) mayBeEvictedAsUnreadable(f *fileHistory, s *span, start Time) bool {
+	others := map[string]bool{}
+	for _, other := range f.spans {
+		if other.peer != s.peer && (other.isPossible(start, s.notAfter) || v.wasDestroyed(other, altersDisk)) {
+			others[other.peer] = true
+		}
+	}
+	return len(others) >= min(v.settings.Target, v.getCopyLimit()-1) &&
+		v.hasMatchingFault(stopsService, start, s.notAfter, func(fault *Fault) bool { return fault.Kind == faultReadErrors && fault.affects(s.peer) })
 }
 
 // checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.
@@ -206,7 +220,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			continue
 		}
 		// An upload adds holders when too few answer, and its writes to the silent ones may still arrive.
-		if wasDelayed := !v.isFaultFree(put.start, put.end) || put.end-put.start > slowUploadTime; wasDelayed && v.mayBeInitial(s, put) {
+		if v.mayHaveReplacedHolder(f, put) && v.mayBeInitial(s, put) {
 			v.report.Paths["copies beyond the target from uploads that met a fault or a delay"]++
 			continue
 		}
@@ -215,7 +229,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			continue
 		}
 		start := s.notBefore - repairLatency
-		if start < put.end+2*sampleInterval && v.isFaultFree(put.start, put.end) {
+		if start < put.end+2*sampleInterval && !v.mayHaveReplacedHolder(f, put) {
 			// The initial copies are in the samples only shortly after the upload.
 			start = put.end + 2*sampleInterval
 		}
@@ -238,6 +252,14 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			return fmt.Sprintf("%s received copy %d while %v were reachable; target is %d and floor %d", s.peer, copyCount, reachable, v.settings.Target, v.settings.Floor)
 		})
 	}
+}
+
+// mayHaveReplacedHolder reports whether the upload was slow, or a peer that received a copy may have been unable to confirm it.
+func (v *verifier) mayHaveReplacedHolder(f *fileHistory, put interval) bool {
+	isInvolved := func(node string) bool {
+		return slices.Contains(v.gateways, node) || slices.ContainsFunc(f.spans, func(s *span) bool { return s.peer == node && v.mayBeInitial(s, put) })
+	}
+	return put.end-put.start > slowUploadTime || v.wasImpaired(isInvolved, put.start, put.end)
 }
 
 // mayBeReindexed reports whether a copy can be one that bit rot hid, until its peer rewrote the index from memory.
@@ -283,7 +305,7 @@ func (v *verifier) mayBeInitial(s *span, put interval) bool {
 		end += v.recoveryTime
 	}
 	for _, fault := range v.faults {
-		isFull := faultEffects[fault.Kind]&refusesWrites != 0 && fault.affects(s.peer)
+		isFull := faultEffects[fault.Kind]&refusesWrites != 0 && fault.affects(s.peer) && fault.Start <= put.end
 		if fault.Start <= end && (isFull || v.mayLookOffline(s.peer, &fault) || slices.ContainsFunc(fault.Nodes, v.isServer)) {
 			end = max(end, fault.End+v.recoveryTime)
 		}
@@ -307,7 +329,7 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 			isChecked[o.Gateway] = true
 			isLost := len(holders) == 0 && len(f.puts) > 0 && !f.mustBeAbsent(o.Start, o.End) && o.Status == http.StatusServiceUnavailable
 			isAnswered := isSuccess(o.Status) || o.Status == http.StatusNotFound
-			v.require(RuleConvergence, isAnswered || isLost || v.hasOnlyDeadCopies(f, o), f.key, o.Start, func() string {
+			v.require(RuleConvergence, isAnswered || isLost, f.key, o.Start, func() string {
 				return fmt.Sprintf("%v have copies, and %s", holders, v.describeOperation(o))
 			})
 		}
@@ -354,11 +376,4 @@ func (v *verifier) checkListing(f *fileHistory) {
 			v.require(RulePhantomCopy, hasCopy, f.key, f.listing.Start, func() string { return "the catalog lists " + peer + ", whose disk has no intact copy" })
 		}
 	}
-}
-
-// hasOnlyDeadCopies reports whether the file's remaining copies may all belong to dead generations.
-func (v *verifier) hasOnlyDeadCopies(f *fileHistory, o *Operation) bool {
-	return len(f.spans) > 0 && !f.mustBeAbsent(o.Start, o.End) && !slices.ContainsFunc(f.spans, func(s *span) bool {
-		return s.notAfter == maxTime && (len(f.puts) <= 1 || !v.wasRestored(s))
-	})
 }

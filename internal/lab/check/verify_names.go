@@ -15,10 +15,15 @@ const linearizationTimeout = time.Minute
 // checkNames requires that each key is linearizable, and readable in the last audit.
 func (v *verifier) checkNames(operations []NameOperation, clockError time.Duration) {
 	slices.SortFunc(operations, func(a, b NameOperation) int { return cmp.Compare(a.Start, b.Start) })
-	operationsByKey, mayBeLost := map[string][]NameOperation{}, v.hasDestroyedFile()
+	operationsByKey := map[string][]NameOperation{}
 	for _, operation := range operations {
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
 		v.report.Answers["named "+operation.describeMethod()+" "+describeStatus(operation.Status)]++
+		if !operation.isAnswered() {
+			v.require(RuleExactRead, operation.Status == statusNoAnswer || operation.Status == http.StatusServiceUnavailable, 0, operation.Start, func() string {
+				return "key " + operation.Key + ":" + v.describeNameOperations([]NameOperation{operation})
+			})
+		}
 	}
 	for _, key := range listSortedKeys(operationsByKey) {
 		history := operationsByKey[key]
@@ -28,8 +33,8 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 		case !last.IsAudit:
 		case isRefused && v.mayBeDangling(history):
 			v.report.Paths["unreadable names that a rollback may have left dangling"]++
-		case isRefused && mayBeLost:
-			v.report.Paths["unreadable names after faults destroyed some file"]++
+		case isRefused && v.mayNameDestroyedFile(history):
+			v.report.Paths["unreadable names whose file faults may have destroyed"]++
 		default:
 			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
 		}
@@ -89,21 +94,24 @@ func (v *verifier) describeNameOperations(history []NameOperation) (text string)
 	return text
 }
 
-// hasDestroyedFile reports whether disk faults destroyed as many copies of some file as an acknowledgement needs, and
-// none remains. The history does not tell which file a name refers to.
-func (v *verifier) hasDestroyedFile() bool {
-	for _, spans := range v.spans {
-		destroyedCount, hasCopy := 0, false
-		for _, s := range spans {
-			if hasCopy = hasCopy || s.notAfter == maxTime; v.wasDestroyed(s, altersDisk) {
+// mayNameDestroyedFile reports whether a put that can be the key's last write stored a file that no disk has any more, after
+// disk faults destroyed as many copies as an acknowledgement needs.
+func (v *verifier) mayNameDestroyedFile(history []NameOperation) bool {
+	answered := listNameWrites(history, NameOperation.isAnswered)
+	return slices.ContainsFunc(history, func(put NameOperation) bool {
+		if put.Method != MethodPut || put.isAnswered() && answered[len(answered)-1].start > put.End {
+			return false
+		}
+		destroyedCount := 0
+		for _, s := range v.spans[put.File] {
+			if s.notAfter == maxTime {
+				return false
+			} else if v.wasDestroyed(s, altersDisk) {
 				destroyedCount++
 			}
 		}
-		if !hasCopy && destroyedCount >= requiredGroupCount {
-			return true
-		}
-	}
-	return false
+		return destroyedCount >= requiredGroupCount
+	})
 }
 
 func (v *verifier) checkProbes(probes []Probe) {

@@ -22,29 +22,15 @@ func (v *verifier) mayBeForgotten(f *fileHistory, s *span, start, end Time) bool
 	})
 }
 
-// countLiveCopies returns the number of copies of the acknowledged generation that were certainly intact during the operation.
-func (v *verifier) countLiveCopies(f *fileHistory, o *Operation) (copyCount int) {
-	for _, s := range f.spans {
-		if s.isCertain(o.Start, o.End) && !v.mayBeDeadGeneration(f, s, o.Start) && !v.hasFault(s.peer, altersDisk, s.notBefore, o.End) {
-			copyCount++
-		}
-	}
-	return copyCount
-}
-
-// mayBeOnlyOnExpiredPeers reports, and counts, a 404 after recover for a forgotten file that may have no copy, and
-// whose possible holders may be expired.
-func (v *verifier) mayBeOnlyOnExpiredPeers(f *fileHistory, o *Operation) bool {
-	followsRecover := slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
-		return r.RecoverStart <= o.End && o.Start <= r.RecoverEnd && slices.ContainsFunc(f.putRequests, r.mayForget) && !f.mustExist(r.Snapshot, r.End)
+// mayHaveMissedDelete reports whether anything can still have had a deleted file when a rollback forgot the delete: the
+// restored catalog for a HEAD request, and otherwise a peer or a gateway that missed the delete, or whose disk predates it.
+func (v *verifier) mayHaveMissedDelete(f *fileHistory, o *Operation) bool {
+	last, _ := findCertainWrite(f.confirmedDeletes, f.puts, o.Start, o.End)
+	_, isFinal := findCertainWrite(f.finalDeletes, f.puts, o.Start, o.End)
+	hasOldDisk := func(gateway string) bool { return v.hasFault(gateway, altersDisk, last.start, o.End) }
+	return o.Method == MethodHead || !isFinal || slices.ContainsFunc(v.gateways, hasOldDisk) || slices.ContainsFunc(v.rollbacks, func(r Rollback) bool {
+		return r.mayForget(last) && slices.ContainsFunc(f.spans, func(s *span) bool { return s.isPossible(r.Start, o.End) })
 	})
-	if !followsRecover || v.countLiveCopies(f, o) > 0 || slices.ContainsFunc(f.spans, func(s *span) bool {
-		return s.isPossible(o.Start, o.End) && !v.mayBeAbsent(s.peer, o.Start, o.End)
-	}) {
-		return false
-	}
-	v.report.Paths["404s after recover for forgotten files that may have no copy"]++
-	return true
 }
 
 // listRevertingWrites returns concurrent writes of each value that a key may have had from the snapshot to the rollback.

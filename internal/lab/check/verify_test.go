@@ -167,7 +167,10 @@ func TestRules(t *testing.T) {
 	}
 	failNameAudit := func(s *script, emptiedPeers ...string) {
 		s.addFault(faultEmptyDisk, 30, 32, emptiedPeers...)
-		s.NameOperations = []NameOperation{{Key: "key", Method: MethodGet, IsAudit: true, Start: convertSeconds(90), End: convertSeconds(91), Status: 503}}
+		s.NameOperations = []NameOperation{
+			{Key: "key", Method: MethodPut, Value: "value", File: testFile, Start: convertSeconds(20), End: convertSeconds(21), Status: 200},
+			{Key: "key", Method: MethodGet, IsAudit: true, Start: convertSeconds(90), End: convertSeconds(91), Status: 503},
+		}
 	}
 	listKey := func(s *script, value string) {
 		s.NameOperations = []NameOperation{
@@ -269,6 +272,20 @@ func TestRules(t *testing.T) {
 		s.Settings.Spare, s.Settings.DepartureTimeout = spare, time.Hour
 		s.addFault(faultKill, 20, 60, peers...)
 	}
+	readAfterForgottenDelete := func(s *script) {
+		s.addRollback(18)
+		deleteFile(s, 204)
+		s.addOperation(MethodGet, 40, 200)
+	}
+	readFromSlowUplink := func(s *script, seconds float64) {
+		read := s.addOperation(MethodGet, 20, 200)
+		read.TransferTime, read.End = 15*time.Second, convertSeconds(20+seconds)
+	}
+	// The file has a fourth copy from its upload on, and a peer has a fault at that time.
+	copyDuringFault := func(s *script, kind string, start, at float64, peer string) {
+		s.addFault(kind, start, at-1, peer)
+		s.setCopies(at, 999, "p3")
+	}
 	for name, test := range map[string]struct {
 		rule string
 		edit func(*script)
@@ -293,7 +310,7 @@ func TestRules(t *testing.T) {
 		"DeleteIsUnconfirmedWithoutFault":     {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
 		"DeleteDeniesStoredFile":              {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
 		"GatewayRestartsAlone":                {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
-		"GatewayRestartsAloneAndHangs":        {RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsAloneAndHangs":        {RuleExactRead + "," + RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
 		"GatewayRestartsBesideGateway":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
 		"GatewayRestartsBesideCoordinator":    {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
 		"GatewayRestartsWithMinority":         {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
@@ -306,7 +323,7 @@ func TestRules(t *testing.T) {
 		"ForgottenFileIsRemoved":              {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
 		"RecoveredFileIsRefused":              {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 60, 503) }},
 		"FileInBackupIsRefused":               {RuleReadability, func(s *script) { s.addRollback(18); s.addOperation(MethodGet, 40, 503) }},
-		"ForgottenDeleteIsUndone":             {"", func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
+		"ForgottenDeleteIsUndone":             {"", func(s *script) { readAfterForgottenDelete(s); s.setCopies(10, 45, "p0") }},
 		"DeleteIsUndoneBeforeRollback":        {RuleDeleteVisible, func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 25, 200) }},
 		"DeleteInBackupIsUndone":              {RuleDeleteVisible, func(s *script) { s.addRollback(25); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
 		"DuplicatesAreTrimmed":                {"", func(s *script) { duplicateFile(s, 51) }},
@@ -415,7 +432,7 @@ func TestRules(t *testing.T) {
 		"ListedCopyWasWipedAfterRot":         {RulePhantomCopy + "," + RuleRepairProgress, func(s *script) { loseListedCopy(s, 51) }},
 		"LateAttemptUndoesLaterUpload":       {RuleNotFound + "," + RuleReadability, denyAfterLateAttempt},
 		"LateAttemptFollowsRollback":         {"", func(s *script) { s.addRollback(18); denyAfterLateAttempt(s) }},
-		"LateAttemptFollowsSavedSuccess":     {RuleNotFound, func(s *script) { s.addRollback(25); denyAfterLateAttempt(s) }},
+		"LateAttemptFollowsSavedSuccess":     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(25); denyAfterLateAttempt(s) }},
 		"DepartureIsNotRepaired":             {RuleRepairProgress, func(s *script) { stopForLong(s, 2, "p0") }},
 		"DepartureIsRepaired":                {"", func(s *script) { stopForLong(s, 2, "p0"); s.setCopies(30, 999, "p3") }},
 		"LastSlotIsReserved":                 {"", func(s *script) { stopForLong(s, 1, "p0") }},
@@ -434,6 +451,48 @@ func TestRules(t *testing.T) {
 		"ForgottenNameIsUnlistedBeforeRecover": {RuleNotFound, func(s *script) {
 			readNameAfterRollback(s, 5, 40, "")
 			s.NameOperations[3].Method, s.NameOperations[3].Status = MethodList, 200
+		}},
+		"RemovedFileIsServedAfterRollback": {RuleDeleteVisible, readAfterForgottenDelete},
+		"ReadTakesTimeOfSlowUplink":        {"", func(s *script) { readFromSlowUplink(s, 29) }},
+		"ReadIsSlowerThanSlowUplink":       {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
+		"CopyAfterFaultOfItsPeer":          {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},
+		"CopyAfterFaultOfOtherPeer":        {RuleFloor, func(s *script) { copyDuringFault(s, faultPause, 9, 17, "p5") }},
+		"CopyOwedToFullPeer":               {"", func(s *script) { copyDuringFault(s, faultFullPeer, 9, 40, "p3") }},
+		"CopyToPeerThatFilledLater": {RuleFloor, func(s *script) {
+			s.addFault(faultPause, 9, 11, "g1")
+			copyDuringFault(s, faultFullPeer, 14, 40, "p3")
+		}},
+		"UnreadableCopyIsErasedBelowTarget": {RuleNoDeletion, func(s *script) {
+			s.Settings.Target, s.Settings.Spare = 5, 2
+			s.setCopies(10, 999, "p3")
+			loseUnreadableCopy(s)
+		}},
+		"HolderWithWriteErrorsServesNothing": {RuleReadability, func(s *script) {
+			s.addFault(faultWriteErrors, 15, 25, "p0", "p1", "p2")
+			s.addOperation(MethodGet, 20, 503)
+		}},
+		"GatewayWithFullDiskServesNothing": {RuleReadability, func(s *script) {
+			s.addFault(faultFullDisk, 15, 25, "g0")
+			s.addOperation(MethodGet, 20, 503)
+		}},
+		"CutOffGatewayDoesNotAnswer": {RuleExactRead, func(s *script) {
+			s.addFault(faultPartition, 15, 25, "g0")
+			s.addOperation(MethodGet, 20, statusNoAnswer)
+		}},
+		"KilledGatewayDoesNotAnswer": {"", func(s *script) {
+			s.addFault(faultKill, 15, 25, "g0")
+			s.addOperation(MethodGet, 20, statusNoAnswer)
+		}},
+		"NameHasInternalError": {RuleExactRead, func(s *script) { listKey(s, ""); s.NameOperations[1].Status = 500 }},
+		"NameOfOtherFileIsUnreadable": {RuleConvergence, func(s *script) {
+			failNameAudit(s, "p0", "p1", "p2")
+			s.setCopies(10, 31, "p0", "p1", "p2")
+			s.NameOperations[0].File++
+		}},
+		"CopyDisappearsLongAfterDelete": {RuleNoDeletion, func(s *script) {
+			s.Settings.Target = 4
+			s.addOperation(MethodDelete, 1, 404)
+			s.setCopies(10, 50, "p3")
 		}},
 		"CopyJustAfterDrop":    {"", func(s *script) { copyNearDrop(s, 89.9) }},
 		"CopyJustBeforeDrop":   {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},

@@ -52,6 +52,8 @@ type WorkloadOptions struct {
 	ReadRate, WriteRate float64
 	// HasMedia adds full-size photos and videos.
 	HasMedia bool
+	// MinUplink is the lowest uplink limit of a peer, in bytes per second. Zero is unlimited.
+	MinUplink int64
 	// PrefersUncachedReads sends most reads to the second gateway, which in a local run has no cache.
 	PrefersUncachedReads bool
 }
@@ -75,6 +77,8 @@ type Workload struct {
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
 	media    []*mediaFile
+	// mediaReadMutex is held during a read of media if the uplinks are slow.
+	mediaReadMutex sync.Mutex
 
 	mutex        sync.Mutex
 	createdCount uint64
