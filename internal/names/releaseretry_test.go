@@ -1,0 +1,35 @@
+package names
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestFailedReleaseIsRetriedBeforeNextSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var scanCount atomic.Int64
+		mux := link.NewMux()
+		wire.ScanNames.Handle(mux, func(context.Context, *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+			if scanCount.Add(1) == 1 {
+				return nil, link.Errorf(link.CodeInvalid, "the first scan fails")
+			}
+			return &wire.ScanNamesResponse{}, nil
+		})
+		shards, err := startStore(t, &mockCluster{shard: mux, catalogVersion: wire.CatalogVersion3}).listShards(t.Context())
+		testutil.RequireNoError(t, err)
+		syncutil.Notify(shards[0].released)
+		for index, expected := range []int64{1, 2, 2} {
+			if time.Sleep(releaseRetryInterval * 9 / 10); scanCount.Load() != expected {
+				t.Fatalf("the shard got %d scans in %d periods; expected %d", scanCount.Load(), index+1, expected)
+			}
+		}
+	})
+}
