@@ -34,12 +34,14 @@ func (e peerEvidence) hasQuorum() bool { return 2*e.recentRecordCount > e.recent
 
 // showsRemoval reports whether a record that is later than directory lacks the gateway at address.
 func (e peerEvidence) showsRemoval(address string, directory *wire.Directory) bool {
-	return isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address)
+	return e.latest != e.refuted && isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address)
 }
 
 func (d *daemon) isRemovalWitnessed() bool {
-	return !d.isDirectoryConfirmed() && d.revocations.getEvidence().showsRemoval(d.config.AdvertiseAddress, d.cluster.GetDirectory())
+	return d.revocations.getEvidence().showsRemoval(d.config.AdvertiseAddress, d.cluster.GetDirectory())
 }
+
+func (d *daemon) isServing() bool { return d.isReady.Load() && !d.isRemovalWitnessed() }
 
 // permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
 func (e peerEvidence) permitsReads(address string, directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {

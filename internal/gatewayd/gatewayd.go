@@ -156,6 +156,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.startTime, d.revocations = time.Now(), &revocationExchange{
 		key: config.Cluster.Key, address: config.AdvertiseAddress, peers: d.peers, getOwnRecord: d.newRecordSource(),
 		adoptRevocations: func(other *wire.Directory) { d.cluster.AdoptRevocations(other) },
+		hasAllLeases:     func() bool { return d.files.HasAllLeases() },
 		flushes:          make(chan chan struct{}), offers: map[uint64]recordOffer{}, answered: map[uint64]bool{},
 	}
 	d.revocations.setRecentPeers(d.peers.GetStoredBootIDs())

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,9 @@ type revocationExchange struct {
 	// getOwnRecord returns what this gateway contributes, or nil before its first directory.
 	getOwnRecord     func() *wire.RevocationRecord
 	adoptRevocations func(*wire.Directory)
+	hasAllLeases     func() bool
+	// pollTime is when followLeases last selected peers. Only run uses it.
+	pollTime time.Time
 	// recentBootIDs has the peers' processes that kept a record, and were online, when the gateway's disk was last known to be current.
 	recentBootIDs map[uint64]uint64
 	// flushes receives channels, which are closed after the next round.
@@ -83,6 +87,8 @@ type peerEvidence struct {
 	recentCount, recentRecordCount int
 	// latest is the latest record's directory, or nil.
 	latest *wire.Directory
+	// refuted is what latest was when the gateway last had every lease. The coordinators' directory replaces that record, which may be of a lost history.
+	refuted *wire.Directory
 	// lastTombstone is this gateway's latest, or nil.
 	lastTombstone *wire.TimedTombstone
 }
@@ -188,6 +194,7 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 	if own == nil {
 		return
 	}
+	e.followLeases()
 	var calls errgroup.Group
 	calls.SetLimit(maxExchanges)
 	// Most peers share an earlier record, so each is compared once.
@@ -224,6 +231,30 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 		})
 	}
 	_ = calls.Wait() // The calls return no error.
+}
+
+// followLeases makes a gateway that lacks a lease read a few peers' records again. It may be cut off from the servers, and
+// learn only from the peers that it was removed, or that a credential was revoked.
+func (e *revocationExchange) followLeases() {
+	if latest := e.getEvidence().latest; e.hasAllLeases() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.evidence.refuted = latest
+		return
+	}
+	if time.Since(e.pollTime) < roundInterval/2 {
+		return
+	}
+	e.pollTime = time.Now()
+	peerIDs := slices.DeleteFunc(e.peers.ListOnlinePeers(), func(peerID uint64) bool { return !e.peers.IsLocal(peerID) })
+	rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, peerID := range peerIDs[:min(len(peerIDs), sufficientPeerCount)] {
+		if time.Now().After(e.offers[peerID].retryTime) {
+			delete(e.offers, peerID)
+		}
+	}
 }
 
 func (e *revocationExchange) exchangeRecord(ctx context.Context, peerID, bootID uint64, own *wire.RevocationRecord) error {

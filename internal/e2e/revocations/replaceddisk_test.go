@@ -13,7 +13,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -80,19 +79,7 @@ func TestRemovedGatewayEndsPublicReads(t *testing.T) {
 	}
 	c.WaitUntil(checkStatus("/v1/files/"+kept.Hash, http.StatusOK))
 	c.ApplyToNodes(c.KillNode, holders[0], gateways[1])
-	c.WaitUntil(func() error {
-		var list struct {
-			Gateways []struct{ Address, State string }
-		}
-		c.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
-		for _, gateway := range list.Gateways {
-			if gateway.State == "down" {
-				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", gateway.Address)
-				return nil
-			}
-		}
-		return fmt.Errorf("no gateway is down: %+v", list)
-	})
+	removeSilentGateway(c)
 	deleteFile(c, deleted)
 	waitForTombstoneRecord(c, holders[1], deleted)
 	c.ApplyToNodes(c.KillNode, append(c.ListNodes(localcluster.RoleCoordinator), gateways[0])...)
