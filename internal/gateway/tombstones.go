@@ -58,12 +58,14 @@ type tombstoneLog struct {
 	path          string
 	retainedCount int
 
-	// fileMutex serializes writes to the file, and guards the next two fields.
+	// fileMutex serializes writes to the file, and guards the next three fields.
 	fileMutex sync.Mutex
 	// fileRecordCount is zero if the file is absent or damaged.
 	fileRecordCount int
 	// unsyncedIndex is the index of the first record that the file lacks.
 	unsyncedIndex uint64
+	// fileShowsDamage reports that a load of the file would set isDamaged.
+	fileShowsDamage bool
 
 	mutex   sync.RWMutex
 	records []tombstoneRecord
@@ -76,7 +78,12 @@ type tombstoneLog struct {
 	// loadReceipts has, by shard, receiptCount at the start of the last complete load from the catalog.
 	loadReceipts map[uint32]uint64
 	shardCount   uint32
+	// isDamaged reports that the file lost synced records, and that not every shard has been loaded since.
+	isDamaged bool
 }
+
+// errTornTombstone follows a crash during an append, and loses no synced record.
+var errTornTombstone = errors.New("the last record is truncated")
 
 func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
 	return &tombstoneLog{
@@ -90,10 +97,13 @@ func (l *tombstoneLog) loadFile() error {
 	data, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	records, err := decodeTombstones(data)
+	var records []tombstoneRecord
+	if err == nil {
+		records, err = decodeTombstones(data)
+	}
+	l.isDamaged = err != nil && !errors.Is(err, errTornTombstone)
+	l.fileShowsDamage = l.isDamaged
 	for _, record := range records {
 		l.putEntry(tombstoneEntry{tombstoneRecord: record})
 	}
@@ -112,8 +122,10 @@ func decodeTombstones(data []byte) (records []tombstoneRecord, err error) {
 		var record tombstoneRecord
 		if _, decodeErr := binary.Decode(encoded, binary.BigEndian, &record); decodeErr == nil && bytes.Equal(appendTombstones(nil, record), encoded) {
 			records = append(records, record)
-		} else {
-			err = fmt.Errorf("record %x is truncated or has a wrong checksum", encoded)
+		} else if len(encoded) == tombstoneRecordBytes {
+			err = fmt.Errorf("record %x has a wrong checksum", encoded)
+		} else if err == nil {
+			err = errTornTombstone
 		}
 	}
 	return records, err
@@ -138,22 +150,35 @@ func (l *tombstoneLog) syncFile() error {
 func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
+	isDamaged := l.hasDamage()
+	needsRepair := l.fileShowsDamage && !isDamaged
 	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
-	if len(records) == 0 || endIndex <= l.unsyncedIndex {
+	if !needsRepair && (len(records) == 0 || endIndex <= l.unsyncedIndex) {
 		return nil
 	}
-	if l.fileRecordCount > 0 && l.fileRecordCount+len(records) < l.countRecords()+l.retainedCount {
+	if !needsRepair && l.fileRecordCount > 0 && l.fileRecordCount+len(records) < l.countRecords()+l.retainedCount {
 		err = appendAndSync(l.path, appendTombstones(nil, records...))
 	} else {
 		records, nextIndex = l.listRecords(0, math.MaxInt)
-		l.fileRecordCount, err = 0, fsutil.WriteFileAtomic(l.path, appendTombstones([]byte(tombstoneHeader), records...), 0o600)
+		data := []byte(tombstoneHeader)
+		if isDamaged {
+			// Zeros have a wrong checksum, so the next start knows of the damage too.
+			data = append(data, make([]byte, tombstoneRecordBytes)...)
+		}
+		l.fileRecordCount, err = 0, fsutil.WriteFileAtomic(l.path, appendTombstones(data, records...), 0o600)
 	}
 	if err != nil {
 		l.fileRecordCount = 0
 		return fmt.Errorf("store %d tombstones: %w", len(records), err)
 	}
-	l.fileRecordCount, l.unsyncedIndex = l.fileRecordCount+len(records), nextIndex
+	l.fileRecordCount, l.unsyncedIndex, l.fileShowsDamage = l.fileRecordCount+len(records), nextIndex, isDamaged
 	return nil
+}
+
+func (l *tombstoneLog) hasDamage() bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.isDamaged
 }
 
 func appendAndSync(path string, data []byte) error {
@@ -237,6 +262,7 @@ func (l *tombstoneLog) finishLoad(shard, shardCount uint32, startReceipt uint64)
 	defer l.mutex.Unlock()
 	_, wasLoaded := l.loadReceipts[shard]
 	l.loadReceipts[shard], l.shardCount = startReceipt, shardCount
+	l.isDamaged = l.isDamaged && len(l.loadReceipts) < int(shardCount)
 	// Until the first load, every record of the shard had to be kept.
 	if !wasLoaded && len(l.records) >= 2*l.retainedCount {
 		l.evictRecords()

@@ -87,6 +87,7 @@ func (s *shard) loadTombstones(shardCount uint32) error {
 		}
 		if len(page.GetNextCursor()) == 0 {
 			g.tombstones.finishLoad(s.index, shardCount, startReceipt)
+			syncutil.Notify(g.tombstonesChanged) // A damaged file can now be replaced.
 			return nil
 		}
 		request = &wire.ListDeadCopiesRequest{Shard: s.index, Cursor: page.NextCursor}
