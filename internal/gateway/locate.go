@@ -263,7 +263,8 @@ func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[
 	for _, located := range answer.Files {
 		id, idErr := crypt.ParseFileID(located.GetFile().GetFileId())
 		size, sizeErr := crypt.ComputePlainSize(located.GetFile().GetSealedSize())
-		if idErr != nil || sizeErr != nil || isClaimed[id] {
+		// A peer has one claim for each file, which a deleted copy in another volume must not use up.
+		if idErr != nil || sizeErr != nil || isClaimed[id] || l.gateway.tombstones.coversGeneration(id, located.VolumeId, located.GetFile().GetGeneration()) {
 			continue
 		}
 		isClaimed[id] = true

@@ -68,6 +68,8 @@ type mockPeer struct {
 	locateCount                              atomic.Int64
 	claimedGeneration                        atomic.Uint64
 	lastDeadlineMs                           atomic.Int32
+	// secondVolumeID, unless it is zero, has each file too.
+	secondVolumeID atomic.Uint64
 
 	mutex              sync.Mutex
 	files              map[crypt.FileID][]byte
@@ -90,6 +92,9 @@ func newMockPeer(id uint64) *mockPeer {
 				response.Files = append(response.Files, &wire.LocatedFile{VolumeId: mockVolumeID, File: &wire.FileEntry{
 					FileId: id, Generation: p.claimedGeneration.Load(), SealedSize: size,
 				}})
+				if volumeID := p.secondVolumeID.Load(); volumeID != 0 {
+					response.Files = append(response.Files, &wire.LocatedFile{VolumeId: volumeID, File: &wire.FileEntry{FileId: id, Generation: 1, SealedSize: size}})
+				}
 			}
 		}
 		return response, nil
