@@ -31,6 +31,8 @@ type openVolume struct {
 	peerIDs   []uint64
 	bytes     int64
 	fileCount int
+	// unknownPeerIDs are further holders, if peerIDs has fewer than target.
+	unknownPeerIDs []uint64
 	// onlineCount is the number of peers that were online when the holders were chosen.
 	onlineCount int
 	// lateCount is the number of holders that were late when they were chosen. One more closes the volume.
@@ -119,6 +121,9 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 		if lateCount := countCommon(peerIDs, latePeerIDs); attempt == 0 || lateCount < volume.lateCount {
 			volume.peerIDs, volume.lateCount = peerIDs, lateCount
 		}
+	}
+	if l.HasCatalogVersion(wire.CatalogVersion2) {
+		volume.unknownPeerIDs = l.selectUnknownHolders(table, int(l.Settings.Target)-len(volume.peerIDs))
 	}
 	l.nextVolumeCounter++
 	l.openVolumes = append(l.openVolumes, volume)

@@ -132,12 +132,13 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.F
 	}
 	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, Refused: refused}
 	if l.Shard.GetVolume(volume.id) == nil {
-		command.PeerIds = volume.peerIDs
+		command.PeerIds = slices.Concat(volume.peerIDs, volume.unknownPeerIDs)
 	}
 	if l.HasCatalogVersion(wire.CatalogVersion2) {
 		command.TargetCount = l.Settings.Target
 		// Deleted content may return to its volume, whose holders need not be online.
 		command.OfflinePeerIds = l.appendOfflineHolders(l.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
+		command.OfflinePeerIds = l.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
 	}
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
