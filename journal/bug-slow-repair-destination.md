@@ -7,11 +7,13 @@
 **Cause.** A volume has one repair at a time, and the leader cannot tell a slow destination from a slow source.
 
 **Fix.** The gateway can. If another peer could take the files, the leader sets `abandons_slow_destination`. After 30 s the gateway ends a request that has moved under 2 Mbit/s and has waited for its source
-for at most a quarter of the time. It reports the destination as full, so the leader keeps what was copied, frees the other slots and chooses another peer. It does not set the field again while
-the volume has a destination that failed, so a repair ends even if every peer is slow.
+for at most a quarter of the time. It reports the destination as full, so the leader keeps what was copied, frees the other slots and chooses another peer. It stops setting the field after
+three such failures of the volume, so a repair ends even if every peer is slow.
+
+**Failed attempt.** With one abandonment per volume, one of six files still had one copy after 210 s on real processes. By the code, a volume that waits for its turn can choose the same peer again.
 
 **Option that lost.** A second repair beside each that lasts a minute. The source is usually the limit, and sharing it would double the time for which the file has one copy.
 
-**Tests.** `TestRepairToSlowDownlinkDoesNotBlockAnother`, `TestRepairAbandonsAtMostOneSlowDestination`, `TestOnlySlowDestinationIsAbandoned`.
+**Tests.** `TestRepairToSlowDownlinkDoesNotBlockAnother`, `TestRepairEndsIfEveryDestinationIsSlow`, `TestOnlySlowDestinationIsAbandoned`.
 
-**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The second slow destination of a volume is kept. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.
+**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The policy does not remember a slow peer, so each volume can try it. The fourth slow destination of a volume is kept. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.

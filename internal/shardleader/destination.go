@@ -23,6 +23,8 @@ const (
 	// transientRefusalCount.
 	transientRefusalCount      = 8
 	maxDestinationRetryDoubles = 7
+	// maxAbandonmentCount is above 1, because the policy may choose a slow peer again while the volume waits for its turn.
+	maxAbandonmentCount = 3
 	// maxDeliveryTime is how long a completion, a release or a reconstruction may postpone a repair of its volume.
 	maxDeliveryTime = time.Minute
 )
@@ -120,11 +122,16 @@ func (m *maintenance) hasOutsideDestination(state *volumeState, generation, excl
 	})
 }
 
-// canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after any
-// destination of the volume has failed persistently, so that the next transfer ends even if every peer is slow.
+// canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after
+// maxAbandonmentCount failures, so that the volume's next transfer ends even if every peer is slow.
 func (m *maintenance) canAbandonDestination(state *volumeState, job *copyJob) bool {
-	return !slices.ContainsFunc(slices.Collect(maps.Values(state.failedDestinations)), destinationFailure.isPersistent) &&
-		m.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
+	failureCount := 0
+	for _, failure := range state.failedDestinations {
+		if failure.isPersistent() {
+			failureCount += failure.failureCount
+		}
+	}
+	return failureCount < maxAbandonmentCount && m.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
 }
 
 // noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies

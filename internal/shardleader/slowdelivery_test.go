@@ -54,8 +54,8 @@ func TestRepairToSlowDownlinkDoesNotBlockAnother(t *testing.T) {
 	})
 }
 
-func TestRepairAbandonsAtMostOneSlowDestination(t *testing.T) {
-	for peerCount, expectedBatchCount := range map[int]int{4: 1, 12: 2} {
+func TestRepairEndsIfEveryDestinationIsSlow(t *testing.T) {
+	for peerCount, expectedBatchCount := range map[int]int{4: 1, 12: maxAbandonmentCount + 1} {
 		t.Run(fmt.Sprint(peerCount, " peers"), func(t *testing.T) {
 			runSimulation(t, layout{peerCount, peerCount, 3, 4}, func(s *simulation) {
 				file, batchCount := s.uploadFiles(1, largeFileSize)[0], 0
