@@ -40,10 +40,32 @@ func (t *timeline) findPeerConfirmation(fault Fault, gateway string, times []Tim
 		}
 		if at >= fault.End && !t.hasMatchingFault(anyOutage, at+1, end, isObstacle) &&
 			!t.hasMatchingFault(altersDisk, fault.Start, end, func(f *Fault) bool { return f.Kind == faultRestore }) {
+			if t.mayHaveNewPeerProcesses(fault, end) {
+				break
+			}
 			return end
 		}
 	}
 	return maxTime
+}
+
+// mayHaveNewPeerProcesses reports whether half of a gateway's peers can have restarted between its last confirmed run before
+// the fault and end. Only the processes that its disk lists confirm it.
+func (t *timeline) mayHaveNewPeerProcesses(fault Fault, end Time) bool {
+	start := fault.Start - t.recoveryTime
+	for _, earlier := range slices.Backward(t.faults) {
+		if earlier.Start < start && start <= earlier.End+t.recoveryTime && earlier.affectsAny(t.isServer) {
+			start = earlier.Start - t.recoveryTime
+		}
+	}
+	restartCount := 0
+	for peer := range t.peers {
+		if t.hasMatchingFault(restartsProcess, start, end, func(f *Fault) bool { return f.affects(peer) && !f.failsOnlyWrites() }) {
+			restartCount++
+		}
+	}
+	// Each peer is linked to two gateways.
+	return 2*restartCount*len(t.gateways) >= len(t.peers)*min(2, len(t.gateways))
 }
 
 // listRestarts ends each period once the server has reached a quorum, or a confirmed server, for the recovery time.

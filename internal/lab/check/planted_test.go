@@ -37,7 +37,7 @@ func TestShortRun(t *testing.T) {
 	}
 	options.Scenarios = names
 	report := runExecutable(t, options, buildExecutable(t))
-	for _, rule := range []string{RuleAcknowledgement, RuleRepairProgress, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart} {
+	for _, rule := range []string{RuleAcknowledgement, RuleRepairProgress, RuleExactRead, RuleNotFound, RuleCopyLimit, RuleConvergence, RulePhantomCopy, RuleNameOrder, RuleListing, RuleMultipart, RuleConditional} {
 		if report.Checks[rule] == 0 {
 			t.Errorf("rule %s never applied", rule)
 		}

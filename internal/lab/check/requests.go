@@ -33,6 +33,8 @@ type request struct {
 	gatewayIndex   int
 	offset, length int
 	isAudit        bool
+	// isConditional makes a HEAD request a GET with the file's ETag in If-None-Match.
+	isConditional bool
 }
 
 // getMaxBodyBytes returns the most bytes of the file that the answer can have.
@@ -51,11 +53,15 @@ func (w *Workload) sendWithToken(token, method, url, byteRange string, body []by
 }
 
 func (w *Workload) sendWithContext(ctx context.Context, token, method, url, byteRange string, body []byte) (*http.Response, []byte, error) {
+	return w.sendWithHeader(ctx, newHeader(token, byteRange), method, url, body)
+}
+
+func newHeader(token, byteRange string) http.Header {
 	header := http.Header{"Authorization": {"Bearer " + token}}
 	if byteRange != "" {
 		header.Set("Range", byteRange)
 	}
-	return w.sendWithHeader(ctx, header, method, url, body)
+	return header
 }
 
 func (w *Workload) sendWithHeader(ctx context.Context, header http.Header, method, url string, body []byte) (*http.Response, []byte, error) {
@@ -105,7 +111,11 @@ func (w *Workload) performOperation(r request) Operation {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+2*operation.TransferTime)
 	defer cancel()
-	response, answer, err := w.sendWithContext(ctx, w.options.Token, method, url, byteRange, body) //nolint:bodyclose // sendWithContext closes it.
+	header := newHeader(w.options.Token, byteRange)
+	if r.isConditional {
+		method, header["If-None-Match"] = http.MethodGet, []string{`"` + r.file.sha256 + `"`}
+	}
+	response, answer, err := w.sendWithHeader(ctx, header, method, url, body) //nolint:bodyclose // sendWithHeader closes it.
 	operation.End = getTime()
 	switch {
 	case response == nil && isDialError(err):
@@ -114,6 +124,10 @@ func (w *Workload) performOperation(r request) Operation {
 		operation.Message = err.Error()
 		if response != nil && r.method >= MethodGet && isSuccess(response.StatusCode) {
 			operation.Message = "the body ended early"
+		}
+	case r.isConditional && (isSuccess(response.StatusCode) || response.StatusCode == http.StatusNotModified):
+		if operation.Status = http.StatusOK; response.StatusCode != http.StatusNotModified {
+			operation.Mismatch = fmt.Sprintf("status %d for a matching If-None-Match; expected 304", response.StatusCode)
 		}
 	case isSuccess(response.StatusCode):
 		operation.Status, operation.IsCacheHit = response.StatusCode, response.Header.Get("X-Cache") == "hit"

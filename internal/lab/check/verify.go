@@ -29,6 +29,7 @@ const (
 	RuleNameOrder       = "name-order"
 	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
+	RuleConditional     = "conditional"
 	RuleMultipart       = "multipart"
 	RuleCredential      = "credential"
 	RuleOperator        = "operator"

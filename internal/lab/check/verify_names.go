@@ -121,6 +121,10 @@ func (v *verifier) checkProbes(probes []Probe) {
 			v.report.Paths["incomplete multipart uploads that a rollback may have undone"]++
 			continue
 		}
+		if probe.Rule == RuleConditional && probe.Mismatch != "" && slices.ContainsFunc(v.rollbacks, isInterrupted) {
+			v.report.Paths["conditional puts that a rollback may have undone"]++
+			continue
+		}
 		v.require(probe.Rule, probe.Mismatch == "", 0, probe.Start, func() string { return probe.Mismatch })
 	}
 }

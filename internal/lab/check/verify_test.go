@@ -445,9 +445,14 @@ func TestRules(t *testing.T) {
 		"UnreadableCopyIsEvicted":            {"", func(s *script) { loseUnreadableCopy(s); s.setCopies(31, 999, "p3") }},
 		"UnreadableCopyOfThirdGroupIsErased": {RuleNoDeletion, loseUnreadableCopy},
 		"PeersConfirmRestartedGateway":       {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill) }},
-		"PeersRefuseOldGatewayDisk":          {"", func(s *script) { readLongAfterRestart(s, faultOldDisk) }},
-		"CopyDuringRecognizedPartition":      {RuleRepairStorm, func(s *script) { copyDuringLargePartition(s, 8) }},
-		"CopyDuringSmallPartition":           {"", func(s *script) { copyDuringLargePartition(s, 7) }},
+		"RestartedPeersConfirmNoGateway": {"", func(s *script) {
+			readLongAfterRestart(s, faultKill)
+			s.addFault(faultKill, 20, 22, "p3", "p4", "p5", "p6")
+		}},
+		"MostPeersConfirmRestartedGateway": {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill); s.addFault(faultKill, 20, 22, "p3", "p4", "p5") }},
+		"PeersRefuseOldGatewayDisk":        {"", func(s *script) { readLongAfterRestart(s, faultOldDisk) }},
+		"CopyDuringRecognizedPartition":    {RuleRepairStorm, func(s *script) { copyDuringLargePartition(s, 8) }},
+		"CopyDuringSmallPartition":         {"", func(s *script) { copyDuringLargePartition(s, 7) }},
 		"ForgottenNameIsUnlistedBeforeRecover": {RuleNotFound, func(s *script) {
 			readNameAfterRollback(s, 5, 40, "")
 			s.NameOperations[3].Method, s.NameOperations[3].Status = MethodList, 200

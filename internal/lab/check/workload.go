@@ -214,6 +214,8 @@ func (w *Workload) Run(ctx context.Context) {
 			return http.StatusOK
 		})
 	}
+	startWorkers(2, w.options.ReadRate/50, w.revalidateFile)
+	startWorkers(1, w.options.WriteRate/25, w.createKeyTwice)
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
 		w.keyCount.Add(1)
