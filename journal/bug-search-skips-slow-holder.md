@@ -13,4 +13,6 @@ Under a lease, the search after a failed fetch is not repeated: that fetch has w
 
 **Tests.** `TestHolderWithLongRoundTripIsFoundWithoutCatalog` and `TestHolderThatConnectsDuringRepeatedSearchIsFound` in `internal/gateway`.
 
+With real processes, a read whose holders were paused for 2 s got 503 without the fix, and 200 with it or with a coordinator.
+
 **Cost.** While the catalog is down and a silent peer still counts as online, a read of a file that no peer reports gets its 503 after 6.5 s instead of 1 s. A holder that needs over 4.5 s is still not found.

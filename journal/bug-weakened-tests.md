@@ -62,6 +62,6 @@ All ran at 400 reads and 60 writes a second, on 32 shared cores at a load averag
 | 4000 to 4002 again | The same, at a load average above 400 | 125,849 | In 4000, 31 deletes answered 202 and 5 reads got 503. In 4001, two deletes answered 202, peers lost their links without a fault, and `recover` passed the checker's 90 s, so the audit failed. 4002 had none. |
 | 4000, 4001 a third time | The same, at a load average of about 200 | 124,773 | None |
 
-Overload of the machine is the likely cause of the violations outside the second row: those of 4000 and 4001 came with a lower throughput. That was not proven.
+Overload of the machine is the likely cause of the violations outside the second row: those of 4000 and 4001 came with a lower throughput. [A later entry](bug-checker-exemptions.md#the-unexplained-runs) has the causes.
 
 At `0f48d54`, all 39 planted bugs were caught, no script broke a rule without its overlay, and `make check-upgrade` passed from `e21b538` and from `ba8cc53`.

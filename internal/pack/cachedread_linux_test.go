@@ -21,6 +21,13 @@ func (f *fixture) readCached(file testFile, offset, length int) (data []byte, ok
 	return data, ok
 }
 
+// reloadPages follows a refusal. It waits for any page that the kernel has evicted or is moving, so that one such event
+// counts as one refusal.
+func (f *fixture) reloadPages(file testFile) {
+	_, err := f.readRange(file, 0, len(file.data))
+	f.expectCode(err, link.CodeOK)
+}
+
 // newCachedFixture stores file, and returns a second descriptor of its pack.
 func newCachedFixture(t *testing.T, file testFile) (*fixture, *os.File) {
 	f := newDiskFixture(t)
@@ -46,6 +53,7 @@ func TestCachedReadEqualsRead(t *testing.T) {
 		request := &wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Offset: int64(offset), Length: int64(length)}
 		actual, ok := f.ReadCached(request)
 		for ; !ok && refusalCount < maxRefusalCount; refusalCount++ {
+			f.reloadPages(file)
 			actual, ok = f.ReadCached(request)
 		}
 		f.expectTrue(ok && bytes.Equal(actual, file.data[offset:min(offset+length, len(file.data))]), "%d bytes at %d differ; served: %v", length, offset, ok)
@@ -68,6 +76,7 @@ func TestCachedReadIsRarelyRefused(t *testing.T) {
 	for range callCount {
 		if _, ok := f.ReadCached(&wire.ReadRequest{VolumeId: f.volumeID, FileId: file.id[:], Length: chunkSize}); !ok {
 			refusalCount++
+			f.reloadPages(file)
 		}
 	}
 	f.expectTrue(refusalCount <= maxRefusalCount, "%d of %d calls were refused; expected at most %d", refusalCount, callCount, maxRefusalCount)
