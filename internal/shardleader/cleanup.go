@@ -184,10 +184,11 @@ func (l *Leader) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume,
 	return err
 }
 
-// isEmptyHolder reports whether a holder occupies a slot for nothing, as after its disk was wiped.
+// isEmptyHolder reports whether a holder occupies a slot for nothing, as after its disk was wiped. A damaged copy may
+// be intact after a passing read error, so it keeps its slot until a repair needs that.
 func isEmptyHolder(state *volumeState, holder *catalog.Holder) bool {
 	volume := state.volume
-	return holder.Missing == volume.Live && holder.Owed.IsEmpty() && volume.Pending.IsEmpty() &&
+	return holder.Missing == volume.Live && holder.Corrupt.IsEmpty() && holder.Owed.IsEmpty() && volume.Pending.IsEmpty() &&
 		state.assessed == volume && state.reachable.listBelow(1).IsEmpty()
 }
 

@@ -107,3 +107,15 @@ func TestDamagedCopyOnFullHolderGivesItsSlotToRepair(t *testing.T) {
 		})
 	}
 }
+
+// A passing read error marks a copy whose bytes are intact.
+func TestMarkedCopyStaysBesideIntactOnes(t *testing.T) {
+	runSimulation(t, layout{6, 6, 6, 4}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		time.Sleep(policyHour) // The first inventories end.
+		holders := s.listDiskCopies(file)
+		s.markDamaged(file, holders[0])
+		time.Sleep(policyHour)
+		s.requireDiskCopies(file, holders...)
+	})
+}
