@@ -6,6 +6,8 @@
 
 **Fix.** It waits 10 s for a learner that does not answer. A later one is left to the [witnesses](../docs/design.md#old-disks).
 
-**Test.** `TestRecovery/OldDiskBesideSlowLearner`.
+The first fix made one call, and a model tester showed that the dial's timeout ended it after 3 s. Failed calls are now repeated.
 
-**Cost.** A sole voter starts up to 10 s later while a learner is silent. One that refuses connections delays nothing.
+**Tests.** `TestRecovery/OldDiskBesideSlowLearner` and `TestRecovery/OldDiskBesideLateLearner`.
+
+**Cost.** A sole voter starts up to 10 s later while a learner is silent or down.

@@ -19,6 +19,7 @@ func TestRecovery(t *testing.T) {
 		"OldDiskWithUncommittedEntry": testOldDiskWithUncommittedEntry,
 		"OldDiskWithOldMembership":    testOldDiskWithOldMembership,
 		"OldDiskOfSoleVoter":          testOldDiskOfSoleVoter,
+		"OldDiskBesideLateLearner":    testOldDiskBesideLateLearner,
 		"OldDiskBesideSlowLearner":    testOldDiskBesideSlowLearner,
 		"OldDiskFromSingleVoterGroup": testOldDiskFromSingleVoterGroup,
 		"EmptyVoterOfTwo":             testEmptyVoterOfTwo,
@@ -143,6 +144,21 @@ func testOldDiskBesideSlowLearner(t *testing.T) {
 	defer time.AfterFunc(surveyTimeout*3/2, func() { learner.isPaused.Store(false) }).Stop()
 	startNodes(voter)
 	testutil.WaitUntil(t, "the learner resumes", func() bool { return !learner.isPaused.Load() })
+	c.requireNoLeader()
+}
+
+// The calls to a learner fail until it has started, as do those to a suspended one after the dial's timeout.
+func testOldDiskBesideLateLearner(t *testing.T) {
+	c := startTestCluster(t, 2, 1)
+	voter, learner := c.nodes[0], c.nodes[1]
+	c.changeMembers(c.nodes[:1], c.nodes[1:])
+	disk := voter.copyDisk()
+	c.verifyReplicas(c.nodes...)
+	stopNodes(voter, learner)
+	voter.filesystem = disk
+	startNodes(voter)
+	c.requireNoLeader()
+	startNodes(learner)
 	c.requireNoLeader()
 }
 

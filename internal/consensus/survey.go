@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	surveyTimeout = time.Second
 	// soleVoterSurveyTimeout replaces it at the start of a sole voter, which takes its learners' silence for consent.
 	soleVoterSurveyTimeout = 10 * time.Second
+	// surveyRetryDelay separates that voter's failed calls to a learner.
+	surveyRetryDelay = 100 * time.Millisecond
 )
 
 // survey has the answers, by address, to one round of questions. The asker's own state is among them.
@@ -106,9 +109,9 @@ func (r *replica) runSurvey(own *consensuspb.SurveyResponse, contacts []string, 
 		address string
 		answer  *consensuspb.SurveyResponse // nil if the call failed
 	}
-	timeout := surveyTimeout
+	timeout, awaited := surveyTimeout, []string(nil)
 	if !own.Recovered && slices.Equal(own.Membership.GetVoters(), []string{r.address}) {
-		timeout = soleVoterSurveyTimeout
+		timeout, awaited = soleVoterSurveyTimeout, listMembers(own.Membership)
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	s := survey{asker: r.address, answers: map[string]*consensuspb.SurveyResponse{r.address: own}}
@@ -134,6 +137,9 @@ func (r *replica) runSurvey(own *consensuspb.SurveyResponse, contacts []string, 
 			go func() {
 				request := &consensuspb.SurveyRequest{GroupId: r.id, FenceTerm: fenceTerm, Asker: r.address, Incarnation: r.incarnation, HandoverToken: r.handoverToken}
 				answer, err := surveyMethod.Call(ctx, r.host.config.Pool.Get(address), request)
+				for err != nil && slices.Contains(awaited, address) && syncutil.Sleep(ctx, surveyRetryDelay) {
+					answer, err = surveyMethod.Call(ctx, r.host.config.Pool.Get(address), request)
+				}
 				if err != nil {
 					answer = nil
 				}
