@@ -106,3 +106,26 @@ func TestUnchangedFilesEndASeriesOfRefusals(t *testing.T) {
 		t.Errorf("%d files were not tried", summary.RemainingCount)
 	}
 }
+
+func TestOverlappingDownloadKeepsFinishedFile(t *testing.T) {
+	object, path := describeContent("photo", "content"), filepath.Join(t.TempDir(), "photo")
+	root, err := os.OpenRoot(filepath.Dir(path))
+	require(t, err)
+	defer root.Close()
+	second := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "content") })
+	first := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) {
+		// The user edits the second run's output in place, before the first run receives a byte.
+		_, err := second.DownloadFile(t.Context(), object, path)
+		if err = errors.Join(err, os.WriteFile(path, []byte("changed"), 0o600)); err != nil {
+			t.Error(err)
+		}
+		fmt.Fprint(writer, "content")
+	})
+	_, err = first.RunOne(t.Context(), first.PlanDownload(root, "", []client.Object{object})[0])
+	if content, _ := os.ReadFile(path); string(content) != "changed" || !errors.Is(err, client.ErrConflict) {
+		t.Errorf("the first run returned %v, and the output has %q; expected a conflict and the edit", err, content)
+	}
+	if entries, err := os.ReadDir(filepath.Dir(path)); err != nil || len(entries) != 1 {
+		t.Errorf("the directory has %v, %v; expected only the output", entries, err)
+	}
+}

@@ -30,28 +30,46 @@ func isPartialName(baseName string) bool {
 	return strings.HasPrefix(baseName, partialPrefix) && strings.HasSuffix(baseName, partialSuffix)
 }
 
-// makePartialPath depends on the content, so a partial file never continues with another version's bytes. Two
-// processes that share one write the same bytes at the same offsets.
+// makePartialPath depends on the content, so a partial file never continues with another version's bytes.
 func makePartialPath(path string, file client.File) string {
 	digest := sha256.Sum256([]byte(file.SHA256 + filepath.Base(path)))
 	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%x%s", partialPrefix, digest[:12], partialSuffix))
 }
 
-// openPartial returns a partial file, and how many bytes of it an earlier run wrote.
+// makePrivatePath returns the path of a partial file beside path, which no other run uses.
+func makePrivatePath(path string) string {
+	return filepath.Join(filepath.Dir(path), partialPrefix+rand.Text()+partialSuffix)
+}
+
+// errPartialInUse means that another run writes or has just finished a partial file.
+var errPartialInUse = errors.New("another download uses the partial file")
+
+// openPartial returns a locked partial file, and how many bytes of it an earlier run wrote. A second writer would
+// continue after the first has made the file its output.
 func openPartial(root *os.Root, path string, mode fs.FileMode) (*os.File, int64, error) {
 	file, err := root.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
-	if !errors.Is(err, fs.ErrExist) {
-		return file, 0, err
+	if errors.Is(err, fs.ErrExist) {
+		if info, err := root.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return nil, 0, newConflictError("%s is not a regular file; remove it", fsutil.JoinPath(root.Name(), path))
+		}
+		if file, err = root.OpenFile(path, os.O_RDWR, 0); errors.Is(err, fs.ErrNotExist) {
+			err = errPartialInUse
+		}
 	}
-	info, err := root.Lstat(path)
 	if err != nil {
 		return nil, 0, err
 	}
-	if !info.Mode().IsRegular() {
-		return nil, 0, newConflictError("%s is not a regular file; remove it", fsutil.JoinPath(root.Name(), path))
+	if fsutil.TryLockFile(file) {
+		opened, err := file.Stat()
+		if err != nil {
+			return nil, 0, errors.Join(err, file.Close())
+		}
+		// A file that another run has finished has lost this name.
+		if current, err := root.Lstat(path); err == nil && current.Size() == opened.Size() {
+			return file, opened.Size(), nil
+		}
 	}
-	file, err = root.OpenFile(path, os.O_RDWR, 0)
-	return file, info.Size(), err
+	return nil, 0, cmp.Or(file.Close(), errPartialInUse)
 }
 
 // writeFile downloads an object into a partial file beside path, and passes that to commit once it is verified and
@@ -66,6 +84,11 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 	}
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		partial, receivedBytes, err := openPartial(root, partialPath, mode)
+		isPrivate := errors.Is(err, errPartialInUse)
+		if isPrivate {
+			partialPath = makePrivatePath(path)
+			partial, receivedBytes, err = openPartial(root, partialPath, mode)
+		}
 		if err != nil {
 			return err
 		}
@@ -81,7 +104,7 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 		if err = cmp.Or(err, statErr, partial.Close()); err == nil {
 			return commitPartial(ctx, root, partialPath, written, existing, object, commit)
 		}
-		isResumable := output.offset >= minResumeBytes && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable))
+		isResumable := !isPrivate && output.offset >= minResumeBytes && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable))
 		if !isResumable {
 			_ = root.Remove(partialPath) // The next run replaces a file that is left.
 		}
@@ -98,7 +121,7 @@ func commitPartial(ctx context.Context, root *os.Root, partialPath string, writt
 	commit func(partialPath string) error,
 ) (err error) {
 	errReplaced := newConflictError("another download has removed %s; run the command again", fsutil.JoinPath(root.Name(), partialPath))
-	privatePath := filepath.Join(filepath.Dir(partialPath), partialPrefix+rand.Text()+partialSuffix)
+	privatePath := makePrivatePath(partialPath)
 	if err := root.Rename(partialPath, privatePath); errors.Is(err, fs.ErrNotExist) {
 		return errReplaced
 	} else if err != nil {
