@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,6 +164,9 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	}
 	if name, hasName := a.ctx.Value(nameKey{}).(string); hasName {
 		request.Header.Set(NameHeader, name)
+	}
+	if escapedPath, _, _ := strings.Cut(path, "?"); strings.HasPrefix(escapedPath, bucketsPath+"/") {
+		request.Header.Set(PathHeader, escapedPath)
 	}
 	if a.ctx.Value(incompleteKey{}) != nil {
 		request.Header.Set(AllowIncompleteHeader, "1")

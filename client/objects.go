@@ -21,6 +21,9 @@ const (
 	// NameHeader has a percent-encoded BUCKET/KEY. A client that may use only some buckets sends it with a read or a
 	// confirmation by hash, which is then authorized as one of that name.
 	NameHeader = "X-Holdfast-Name"
+	// PathHeader repeats a request's percent-encoded path. A gateway refuses the request if the two differ, as they do after
+	// a proxy has merged a key's slashes. It lacks the prefix X-Holdfast-, with which earlier releases would refuse it.
+	PathHeader = "Holdfast-Path"
 )
 
 // minAttachBytes is the size from which PutObject first asks whether the archive has the content.

@@ -67,6 +67,17 @@ func TestNginxExample(t *testing.T) {
 	expectResponse("200 HIT poster", "GET", "/poster")
 	expectResponse("200 MISS photo", "GET", "/photo")
 	expectResponse("200 MISS photo", "GET", "/a%20b%3F%C3%A9+%25")
+	expectResponse("404", "GET", "//poster")
+	expectResponse("404", "GET", "/other/../poster")
+	for _, contentType := range []string{"text/plain", "image/jpeg"} {
+		c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/retyped", "equal", "Cache-Control: max-age=1", "Content-Type: "+contentType)
+		c.waitUntil(func() error {
+			if response, _ := c.sendRequest("GET", proxy+"/retyped"); response.Header.Get("Content-Type") != contentType {
+				return fmt.Errorf("the proxy's header is %v; expected the type %s", response.Header, contentType)
+			}
+			return nil
+		})
+	}
 	expectResponse("204", "OPTIONS", "/photo")
 	expectResponse("403", "GET", "/")
 	expectResponse("403", "DELETE", "/photo")

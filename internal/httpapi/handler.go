@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/admission"
 	"github.com/selwyn-commons/holdfast/internal/auth"
@@ -185,6 +186,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // findOperation routes a request and fills in its hash or name.
 func (h *Handler) findOperation(current *exchange) (*operation, error) {
 	request := current.request
+	if declared := request.Header[client.PathHeader]; declared != nil {
+		if path, _ := url.PathUnescape(declared[0]); path != request.URL.Path {
+			return nil, newRequestError("the path is %.200q, but the client sent %.200q; configure the proxy to pass paths unchanged", request.URL.Path, path)
+		}
+	}
 	var found *route
 	rest, isFilePath := strings.CutPrefix(request.URL.Path, filesPath+"/")
 	hashText, subresource, hasSubresource := strings.Cut(rest, "/")
