@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -23,9 +23,11 @@ func TestFailedReleaseIsRetriedBeforeNextSweep(t *testing.T) {
 			}
 			return &wire.ScanNamesResponse{}, nil
 		})
-		shards, err := startStore(t, &mockCluster{shard: mux, catalogVersion: wire.CatalogVersion3}).listShards(t.Context())
-		testutil.RequireNoError(t, err)
-		syncutil.Notify(shards[0].released)
+		// This store has no periodic sweep, whose scans come at random times.
+		store := &Store{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		released := make(chan struct{}, 1)
+		go store.releaseOnDemand(&shard{leader: mux, released: released})
+		syncutil.Notify(released)
 		for index, expected := range []int64{1, 2, 2} {
 			if time.Sleep(releaseRetryInterval * 9 / 10); scanCount.Load() != expected {
 				t.Fatalf("the shard got %d scans in %d periods; expected %d", scanCount.Load(), index+1, expected)
