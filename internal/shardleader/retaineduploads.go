@@ -1,7 +1,7 @@
 package shardleader
 
 // An upload that a retention keeps may have been acknowledged in a lost history. It is pending, so the catalog has no
-// record of its copies, and no repair moves them.
+// record of its copies, and no repair moves them. A drop only completes its writes to the holders that have its slots.
 
 import (
 	"context"
@@ -24,7 +24,7 @@ func (l *Leader) listRetainedUploads(volume *catalog.Volume) seqset.Set {
 }
 
 // guardRetainedUploads fails unless each retained upload of which the holder key has bytes is intact on minRetainedCopies
-// other holders. It returns the retained uploads of which the holder has no bytes.
+// other holders, to which it copies those that are not. It returns the retained uploads of which the holder has no bytes.
 func (l *Leader) guardRetainedUploads(ctx context.Context, key holderKey) (absent seqset.Set, err error) {
 	volume := l.getVolume(key.volumeID)
 	retained := l.listRetainedUploads(volume)
@@ -44,12 +44,22 @@ func (l *Leader) guardRetainedUploads(ctx context.Context, key holderKey) (absen
 			listed.add(listedByPeer[holder.PeerID])
 		}
 	}
+	for _, holder := range volume.Holders {
+		files, isListed := listedByPeer[holder.PeerID]
+		if isListed && !listed.listBelow(minRetainedCopies).IsEmpty() && l.Roster.GetPeer(holder.PeerID).Accepting {
+			job := &copyJob{volumeID: volume.ID, sourcePeerIDs: []uint64{key.peerID}, destination: holder}
+			needed := listed.listBelow(minRetainedCopies).Intersect(intact).Subtract(files)
+			copied := l.runPendingCopyJob(ctx, job, l.selectWritableFiles(l.getVolume(volume.ID), holder.Placement, needed))
+			listedByPeer[holder.PeerID] = files.Union(copied)
+			listed.add(copied)
+		}
+	}
 	// The listings spare the read-back while the drop has to wait anyway.
 	lacking := listed.listBelow(minRetainedCopies)
 	if lacking.IsEmpty() {
 		for _, holder := range volume.Holders {
 			files := listedByPeer[holder.PeerID].Intersect(verified.listBelow(minRetainedCopies))
-			verified.add(l.verifyPendingCopies(ctx, holderKey{volume.ID, holder.PeerID}, files))
+			verified.add(l.runPendingCopyJob(ctx, &copyJob{volumeID: volume.ID, sourcePeerIDs: []uint64{holder.PeerID}}, files))
 		}
 		lacking = verified.listBelow(minRetainedCopies)
 	}
@@ -60,11 +70,10 @@ func (l *Leader) guardRetainedUploads(ctx context.Context, key holderKey) (absen
 	return retained.Subtract(stored), nil
 }
 
-// verifyPendingCopies returns those of generations that the holder key returned intact. It stops at the first batch that fails.
-func (l *Leader) verifyPendingCopies(ctx context.Context, key holderKey, generations seqset.Set) seqset.Set {
-	job := &copyJob{volumeID: key.volumeID, sourcePeerIDs: []uint64{key.peerID}}
+// runPendingCopyJob returns those of generations that job has copied or verified. It stops at the first batch that fails.
+func (l *Leader) runPendingCopyJob(ctx context.Context, job *copyJob, generations seqset.Set) seqset.Set {
 	for {
-		files, _, err := l.readManifest(key.volumeID, generations.Subtract(job.copied), maxBatchFiles, maxBatchBytes)
+		files, _, err := l.readManifest(job.volumeID, generations.Subtract(job.copied), maxBatchFiles, maxBatchBytes)
 		if err != nil || len(files) == 0 || l.copyBatch(ctx, job, files) != nil {
 			return job.copied
 		}

@@ -67,15 +67,25 @@ func TestHolderWithoutCopyOfRetainedUploadLeaves(t *testing.T) {
 }
 
 func TestLastHolderOfRetainedUploadLeaves(t *testing.T) {
-	var symptom error
 	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		file, holders := s.interruptUpload(1)
-		if s.tryLeave(file, holders...) == 0 {
-			symptom = errors.New("the leave waits, because no repair copies a pending upload to another peer")
+		leftCount := s.tryLeave(file, holders...)
+		if copies := s.listDiskCopies(file); leftCount != 1 || len(copies) != minRetainedCopies {
+			s.t.Errorf("%d holders left, and the upload is on the peers %v; expected 1, and %d copies", leftCount, copies, minRetainedCopies)
+		}
+	})
+}
+
+func TestAllHoldersOfRetainedUploadLeave(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file, holders := s.interruptUpload(3)
+		if s.tryLeave(file, holders...) < len(holders) {
+			symptom = errors.New("the leaves wait, because no other peer gets a slot of a pending upload")
 		}
 		if len(s.listDiskCopies(file)) == 0 {
 			s.t.Error("the upload has no copy; expected the retention to keep it")
 		}
 	})
-	testutil.ExpectFailure(t, "A leave with a rare copy of an interrupted upload during a retention", symptom)
+	testutil.ExpectFailure(t, "A leave from a volume with an interrupted upload and too few other holders during a retention", symptom)
 }
