@@ -23,6 +23,7 @@ Each row but the first and the third has a case in `TestRules`.
 
 The exemptions for a sole reachable copy, a cut-off gateway after a 202, unrecognized partitions, reverted names, bit rot and the checker's stalls stay: each is a decision, a known issue, or cannot be observed from outside.
 That for a restarted gateway grew with [the product's rule](bug-gateway-restart-without-servers.md): peers that have restarted confirm nothing.
+The checker also wrongly reported S3's `RequestTimeTooSkewed` from a gateway whose clock it had moved by two days. It now accepts that answer, only from that gateway.
 
 ## Tests
 
@@ -62,3 +63,18 @@ With the narrowed exemptions, on 32 shared cores at a load average of 50 to 370,
 | 3000 to 3007 | All but clock skew | 1,123,723 |
 | 70400, 70401, 931757 | The default ones, with large files on slow uplinks | 344,832 |
 | 7000 to 7002, 7010 to 7013 | The default ones, or kills, pauses and rollbacks; with the conditional requests | 340,036 |
+
+All 39 planted bugs were caught, and no script broke a rule without its overlay. That run preceded the conditional requests.
+
+### Four seeds of `make check`
+
+Seeds 15 to 18 then ran with its flags, loop disks and read errors, at a load average of up to 355. They sent 2.3 million requests, and **three failed**. No full `make check` has run since.
+
+| Seed | Violations | What the history and the logs show |
+| --- | --- | --- |
+| 15 | 108 of `no-deletion` | The limit is 3. In the file examined, a return made a fourth copy. One holder removed its copy, and was killed 1.3 s later. A second then removed its own, which left two for 4 s. The earlier rules report it too. |
+| 16 | 5 of `delete-visible` | Deletes answered 202 after 2 to 3 s, while no server had a fault. No cause was found. |
+| 18 | 97 of `copy-limit` | In the file examined, a sixth copy was written while holders were expired, and removed 7.5 s after their return, where the rule allows 5 s. The shards had leaders. |
+
+The inferred cause of the first is that the removal was not yet committed. The leader then keeps the slot of the unreachable holder, which may still have its copy, and evicts another, because the limit comes before `floor`.
+That was not reproduced, and no exemption was added. Load is the likely cause of the other two, which is not proven.

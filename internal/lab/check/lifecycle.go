@@ -30,10 +30,13 @@ func (w *Workload) newNamedUpload() *namedUpload {
 	return &namedUpload{workload: w, file: created, bucket: new(w.getBucketName()), key: new("upload-" + created.sha256), start: getTime()}
 }
 
+// s3EndpointPrefix precedes the index of the gateway in the name of an S3 endpoint.
+const s3EndpointPrefix = "S3 endpoint "
+
 // recordPut reports whether the request that send makes was acknowledged.
 func (u *namedUpload) recordPut(gatewayIndex int, send func(*s3.Client) error) bool {
 	w := u.workload
-	operation := Operation{File: u.file.key, Gateway: fmt.Sprint("S3 endpoint ", gatewayIndex), Method: MethodPut, Start: getTime()}
+	operation := Operation{File: u.file.key, Gateway: fmt.Sprint(s3EndpointPrefix, gatewayIndex), Method: MethodPut, Start: getTime()}
 	err := send(w.s3Clients[gatewayIndex])
 	if operation.End, operation.Status = getTime(), getS3Status(err); err != nil {
 		operation.Message = err.Error()

@@ -281,12 +281,20 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	case o.Status == statusNoAnswer && isRead:
 		v.require(RuleExactRead, v.mayStopReads(o.Gateway, o.Start, o.End), f.key, o.Start, describe)
 	default:
-		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable
+		isExplicit := o.Status == statusNoAnswer || o.Status == http.StatusServiceUnavailable || v.isRefusedForClockSkew(o)
 		v.require(RuleExactRead, isExplicit, f.key, o.Start, describe)
 	}
 	if isRead && f.mustExist(o.Start, o.End) {
 		v.checkReadability(f, o)
 	}
+}
+
+// isRefusedForClockSkew reports whether S3's limit on the age of a signature refused a request while its gateway's clock was wrong.
+func (v *verifier) isRefusedForClockSkew(o *Operation) bool {
+	index, isS3 := strings.CutPrefix(o.Gateway, s3EndpointPrefix)
+	return isS3 && o.Status == http.StatusForbidden && strings.Contains(o.Message, "RequestTimeTooSkewed") && slices.ContainsFunc(v.faults, func(f Fault) bool {
+		return f.Kind == faultClockSkew && f.affects("gateway-"+index) && interval{f.Start, f.End + v.recoveryTime}.overlaps(o.Start, o.End)
+	})
 }
 
 func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {

@@ -277,6 +277,12 @@ func TestRules(t *testing.T) {
 		deleteFile(s, 204)
 		s.addOperation(MethodGet, 40, 200)
 	}
+	refuseSignature := func(s *script, skewedGateway string) {
+		s.Gateways = []string{"gateway-0", "gateway-1"}
+		s.addFault(faultClockSkew, 15, 25, skewedGateway)
+		put := s.addOperation(MethodPut, 20, 403)
+		put.Gateway, put.Message = s3EndpointPrefix+"0", "RequestTimeTooSkewed"
+	}
 	readFromSlowUplink := func(s *script, seconds float64) {
 		read := s.addOperation(MethodGet, 20, 200)
 		read.TransferTime, read.End = 15*time.Second, convertSeconds(20+seconds)
@@ -458,6 +464,8 @@ func TestRules(t *testing.T) {
 			s.NameOperations[3].Method, s.NameOperations[3].Status = MethodList, 200
 		}},
 		"RemovedFileIsServedAfterRollback": {RuleDeleteVisible, readAfterForgottenDelete},
+		"SkewedGatewayRefusesSignature":    {"", func(s *script) { refuseSignature(s, "gateway-0") }},
+		"OtherGatewayRefusesSignature":     {RuleExactRead, func(s *script) { refuseSignature(s, "gateway-1") }},
 		"ReadTakesTimeOfSlowUplink":        {"", func(s *script) { readFromSlowUplink(s, 29) }},
 		"ReadIsSlowerThanSlowUplink":       {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
 		"CopyAfterFaultOfItsPeer":          {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},
