@@ -76,5 +76,4 @@ Seeds 15 to 18 then ran with its flags, loop disks and read errors, at a load av
 | 16 | 5 of `delete-visible` | Deletes answered 202 after 2 to 3 s, while no server had a fault. No cause was found. |
 | 18 | 97 of `copy-limit` | In the file examined, a sixth copy was written while holders were expired, and removed 7.5 s after their return, where the rule allows 5 s. The shards had leaders. |
 
-The inferred cause of the first is that the removal was not yet committed. The leader then keeps the slot of the unreachable holder, which may still have its copy, and evicts another, because the limit comes before `floor`.
-That was not reproduced, and no exemption was added. Load is the likely cause of the other two, which is not proven.
+A simulation [reproduces the first](bug-unconfirmed-removal.md), and no exemption was added. Load is the likely cause of the other two, which is not proven.

@@ -1,0 +1,61 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// removalLosingNetwork stops the first peer that removes bytes, before its answer arrives.
+type removalLosingNetwork struct {
+	Network
+	simulation *simulation
+	hasStopped *atomic.Bool
+}
+
+func (n removalLosingNetwork) Route(peerID uint64) link.Caller {
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		response, err := n.Network.Route(peerID).Call(ctx, request)
+		removal := &wire.RemoveRequest{}
+		isRemoval := request.Method == wire.DropVolume.ID || request.Method == wire.Remove.ID && proto.Unmarshal(request.Header, removal) == nil && removal.Surplus
+		if err == nil && isRemoval && !n.hasStopped.Swap(true) {
+			n.simulation.setOnline(false, peerID)
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d has stopped", peerID)
+		}
+		return response, err
+	})
+}
+
+func TestUnconfirmedRemovalOfSurplusCopyCausesNoSecondOne(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		var hasStopped atomic.Bool
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network = removalLosingNetwork{config.Network, s, &hasStopped}
+		}
+		s.stopLeader()
+		s.startLeader()
+		file := s.uploadFiles(1, 1000)[0]
+		returning := s.listDiskCopies(file)[0]
+		s.setOnline(false, returning)
+		time.Sleep(4 * policyDay)
+		if copies := s.listDiskCopies(file); len(copies) != 4 {
+			s.t.Fatalf("the peers %v have copies; expected the expired holder and three others", copies)
+		}
+		s.setOnline(true, returning)
+		s.waitForCondition("a holder removes its copy", time.Minute, hasStopped.Load)
+		time.Sleep(time.Minute)
+		if copies := s.listDiskCopies(file); len(copies) < 3 {
+			symptom = fmt.Errorf("only the peers %v have copies; expected three", copies)
+		}
+	})
+	testutil.ExpectFailure(t, "a holder stops between the removal of a surplus copy and its confirmation", symptom)
+}
