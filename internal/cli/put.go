@@ -50,7 +50,7 @@ func putPath(ctx context.Context, run *batchRun) error {
 		if destination, err = parseDestination(run.arguments[1]); err != nil {
 			return err
 		}
-		if areSiblings(path, run.arguments[1]) {
+		if run.isWildcardExpansion(ctx, path, run.arguments[1], destination.Bucket) {
 			return cliutil.UsageErrorf("the destination %[1]s is also a local path, but put takes one PATH; pass the parent directory, or s3://%[1]s", run.arguments[1])
 		}
 	}
@@ -108,13 +108,18 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 	return local
 }
 
-// areSiblings reports whether two arguments look like the expansion of a wildcard: two files or two directories in
-// one directory.
-func areSiblings(first, second string) bool {
+// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two files or two directories at
+// one depth. In different directories they can also be a source and a local mirror, unless bucket does not exist.
+func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) bool {
 	firstInfo, firstErr := os.Stat(first)
 	secondInfo, secondErr := os.Stat(second)
-	return firstErr == nil && secondErr == nil && firstInfo.IsDir() == secondInfo.IsDir() && !os.SameFile(firstInfo, secondInfo) &&
-		filepath.Dir(filepath.Clean(first)) == filepath.Dir(filepath.Clean(second))
+	if firstErr != nil || secondErr != nil || firstInfo.IsDir() != secondInfo.IsDir() || os.SameFile(firstInfo, secondInfo) {
+		return false
+	}
+	first, second = filepath.Clean(first), filepath.Clean(second)
+	separator := string(filepath.Separator)
+	return filepath.Dir(first) == filepath.Dir(second) ||
+		strings.Count(first, separator) == strings.Count(second, separator) && errors.Is(r.checkBucket(ctx, bucket), client.ErrNotFound)
 }
 
 func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime time.Time, destination client.Name) error {
