@@ -48,6 +48,9 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 			return 0, err
 		}
 		defer content.Close()
+		if content.Length < selected.Length {
+			httpheader.MarkShortened(header)
+		}
 		body, selected.Length = content, content.Length
 	}
 	h.setFileHeaders(header, entityTag, selected.Length)

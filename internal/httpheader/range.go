@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -104,4 +105,9 @@ func parsePosition(text string) (int64, bool) {
 		return math.MaxInt64, true
 	}
 	return position, true
+}
+
+// MarkShortened keeps a cache from giving a response that IsPlayerRange permitted to shorten to another program.
+func MarkShortened(header http.Header) {
+	header["Vary"] = slices.Concat(header["Vary"], []string{"Sec-Fetch-Dest, User-Agent, Accept-Encoding"})
 }

@@ -114,6 +114,9 @@ func (h *Handler) getObject(e *exchange) error {
 				return err
 			}
 			defer content.Close()
+			if content.Length < selected.Length {
+				httpheader.MarkShortened(e.writer.Header())
+			}
 			selected.Length = content.Length
 		}
 		e.setObjectHeaders(object, selected)
