@@ -6,6 +6,8 @@
 
 **Fix.** The Go client repeats the path in `Holdfast-Path`, and a gateway refuses a request whose path differs. `gallery.conf` passes `$request_uri`. An S3 signature already covers the path.
 
+**Rejected.** Using the header's path instead of refusing: it would bypass a proxy's access rules for paths.
+
 **Tests.** `TestProxyThatNormalizesPathsSelectsNoOtherKey` and `TestNginxExample`.
 
 **Cost.** One more header. Such keys get 400 behind such a proxy. For other programs without the header no fix exists, because the gateway receives a valid request for the other key.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -116,7 +117,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	}
 	log := t.openChangeLog(change.FenceSequence != nil)
 	log.numberChange(result)
-	switch first := log.findRequest(change.RequestKey); {
+	switch first := cmp.Or(log.findRequest(change.RequestKey), log.findOvertakenSignature(change)); {
 	case first != nil:
 		result = first
 		t.releaseReference(change.Object, result)
@@ -131,9 +132,9 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		}
 		// A request may follow a refused put with another one, but sends one delete.
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
-			log.recordRequest(change.RequestKey, &wire.NameResult{
-				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
-			})
+			record := &wire.NameResult{Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object}
+			log.recordRequest(change.RequestKey, record)
+			log.recordSignature(change, record)
 		}
 	}
 	t.write(outcomeKey, result)
@@ -179,7 +180,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
 			}
 			t.write(uploadKey, upload)
-			log.recordChange(uploadKey, result, 0)
+			log.recordChange(uploadKey, change, result, 0)
 		}
 		return status
 	}
@@ -212,7 +213,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
 	}
-	log.recordChange(key, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
+	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() {
 			log.stampVersion(key, next)
