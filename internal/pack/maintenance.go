@@ -210,10 +210,15 @@ func (p *pack) computeLiveBytes() (liveBytes int64) {
 func (p *pack) punchHoles() {
 	p.writeMu.RLock()
 	defer p.writeMu.RUnlock()
+	p.punchGarbage()
+}
+
+// punchGarbage is punchHoles for a caller that holds writeMu.
+func (p *pack) punchGarbage() {
 	var spans []span
 	p.lockCommits()
 	p.mu.Lock()
-	if p.pendingWork.needsPunch && p.size > 0 {
+	if p.pendingWork.needsPunch && p.size > 0 && p.failure == nil {
 		p.visitLiveSpans(func(live span) { spans = append(spans, live) })
 		spans, p.pendingWork.needsPunch = append(spans, span{p.size, 0}), false
 	}

@@ -1,6 +1,8 @@
 package pack
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -51,8 +53,46 @@ func (p *pack) commitTombstones(tombstones []record) error {
 	if len(tombstones) == 0 {
 		return p.confirmDurable()
 	}
-	slices.SortFunc(tombstones, compareFileIDs) // Ascending insertions move the fewest entries.
-	return p.commitRemoval(tombstones...)
+	if !slices.ContainsFunc(tombstones, func(r record) bool { return r.generation < wire.MinMarkGeneration }) {
+		return p.commitRecords(sortByFileID(tombstones)...) // Marks free no space, so they must not use up the reserve.
+	}
+	return p.commitInParts(tombstones)
+}
+
+// sortByFileID sorts records in place, because ascending insertions move the fewest entries.
+func sortByFileID(records []record) []record {
+	slices.SortFunc(records, compareFileIDs)
+	return records
+}
+
+// commitInParts halves tombstones that a full disk has no room for, so that the space which the first half frees holds the
+// second. After an error some may be committed. It requires writeMu.
+func (p *pack) commitInParts(tombstones []record) error {
+	err := p.commitRemoval(sortByFileID(tombstones)...)
+	if !IsDiskFull(err) || len(tombstones) == 1 {
+		return err
+	}
+	p.sortByExtent(tombstones)
+	for part := range slices.Chunk(tombstones, (len(tombstones)+1)/2) {
+		p.punchGarbage()
+		if err := p.commitInParts(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortByExtent orders tombstones by their files' offsets, since a hole needs adjacent extents. Those without one are last.
+func (p *pack) sortByExtent(tombstones []record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	getOffset := func(tombstone record) int64 {
+		if entry := p.findEntry(tombstone.fileID); hasExtent(entry) {
+			return entry.offset
+		}
+		return math.MaxInt64
+	}
+	slices.SortFunc(tombstones, func(left, right record) int { return cmp.Compare(getOffset(left), getOffset(right)) })
 }
 
 // commitRemoval commits records, with the space of the reserve file if the disk is full.

@@ -217,8 +217,9 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 // No order waits for another's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	markErr := l.deliverMarks(ctx, volume, holder)
+	// On a full disk, the removal frees the space for the marks.
 	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
+	markErr := l.deliverMarks(ctx, volume, holder)
 	return errors.Join(markErr, deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 

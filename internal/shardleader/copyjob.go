@@ -20,9 +20,11 @@ import (
 
 const (
 	// A batch is the unit of resumption, and the most that a cancelled transfer can overstate its bytes by.
-	maxBatchFiles   = 256
-	maxBatchBytes   = 4 << 20
-	maxRemovalFiles = 4096
+	maxBatchFiles = 256
+	maxBatchBytes = 4 << 20
+	// maxRemovalFiles keeps an order's tombstones and MACs within the reserve of a peer whose disk is full. Peers of
+	// earlier releases commit all of an order or none.
+	maxRemovalFiles = 500
 	unlimitedBytes  = math.MaxInt64
 	// maxBatchAttempts counts consecutive attempts that copy nothing.
 	maxBatchAttempts = 2

@@ -50,8 +50,10 @@ func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64,
 	return l.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
 		files, err := l.excludeMarkedFiles(ctx, holderKey{volumeID, peerID}, files)
-		if err == nil {
-			_, err = wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: files})
+		for batch := range slices.Chunk(files, maxRemovalFiles) {
+			if err == nil {
+				_, err = wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch})
+			}
 		}
 		return err
 	})

@@ -111,6 +111,8 @@ type mockPeer struct {
 	refusesOrders, refusesWrites bool
 	// isFull refuses writes for lack of space. The peer reports that it accepts unless isNotAccepting is set.
 	isFull, isNotAccepting bool
+	// maxOrderFiles, if not 0, refuses a removal order with more entries, for lack of space.
+	maxOrderFiles int
 	// isFirstRelease makes the peer answer like one of release 1, which neither lists damaged copies nor keeps them at a drop.
 	isFirstRelease bool
 	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
@@ -521,6 +523,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
 		if err := checkMockToken(request.OrderToken); err != nil {
 			return nil, err
+		}
+		if peer.maxOrderFiles > 0 && len(request.Files) > peer.maxOrderFiles {
+			return nil, link.Errorf(link.CodeFull, "the disk has no room for %d tombstones", len(request.Files))
 		}
 		if n.onRemove != nil && len(request.Files) > 0 {
 			if err := n.onRemove(peer); err != nil {

@@ -1,0 +1,53 @@
+package pack
+
+import (
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// fillDisk stores fileCount files, and leaves no free space.
+func (f *fixture) fillDisk(fileCount, fileBytes int) (files []testFile) {
+	for index := range fileCount {
+		files = append(files, makeFile(index, uint64(index+1), fileBytes))
+	}
+	f.storeFiles(files...)
+	f.disk.capacity = f.disk.computeAllocatedBytes()
+	return files
+}
+
+func (f *fixture) removeWithMACs(files []testFile) error {
+	var entries []*wire.FileEntry
+	for _, file := range files {
+		entries = append(entries, file.getEntry())
+	}
+	return f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID, Files: wire.AppendTombstoneMACs(&crypt.Key{}, f.volumeID, entries)})
+}
+
+func TestFullDiskExecutesOrderLargerThanReserve(t *testing.T) {
+	const removedCount = 2500
+	f := newFixture(t)
+	files := f.fillDisk(removedCount+2, 600)
+	f.expectCode(f.removeWithMACs(files[:removedCount]), link.CodeOK)
+	f.losePower(1)
+	f.expectFiles(files[removedCount:]...)
+	f.expectInventory(removedCount+1, removedCount+2)
+	tombstoneCount := len(f.getPack(f.volumeID).selectEntries(kindRemoved))
+	f.expectTrue(tombstoneCount == 2*removedCount, "the pack has %d tombstones; expected %d", tombstoneCount, 2*removedCount)
+}
+
+func TestMarksLeaveReserveForRemovals(t *testing.T) {
+	f := newFixture(t)
+	files := f.fillDisk(getBlockCapacity(0), 20_000)
+	request := &wire.RemoveRequest{VolumeId: f.volumeID}
+	for generation := range uint64(4096) {
+		request.Files = append(request.Files, wire.Mark{Generation: generation + 1, Acknowledgement: 1}.Encode())
+	}
+	f.expectCode(f.Remove(request), link.CodeFull)
+	f.expectCode(f.DropVolume(&wire.DropVolumeRequest{VolumeId: testVolume + 1, Placement: 1}), link.CodeOK)
+	f.expectCode(f.removeWithMACs(files), link.CodeOK)
+	f.runBackgroundWork()
+	f.expectCode(f.Remove(request), link.CodeOK)
+}
