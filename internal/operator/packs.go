@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 const (
-	// maxListedFiles and maxListedPages bound one peer's listing of a volume, at several times a full volume.
+	// maxListedFiles bounds one peer's listing of a volume, at several times a full volume. Each valid MAC adds to it.
 	maxListedFiles = 1 << 18
-	maxListedPages = 128
+	// minPageFiles is what a page that is not the last counts for at least.
+	minPageFiles = 2048
 
 	maxVerifyFiles = 256
 	maxVerifyBytes = 4 << 20
@@ -37,7 +39,7 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 		if r.hasPeerFailed(peerID) {
 			continue
 		}
-		if claims, err := r.listClaims(ctx, peerID, volumeID); err == nil {
+		if claims, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID); err == nil {
 			result.addListing(peerID, claims)
 		} else {
 			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
@@ -47,15 +49,14 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 	return result
 }
 
-func (r *recovery) listClaims(ctx context.Context, peerID, volumeID uint64) (claims []claim, err error) {
-	request := &wire.ListFilesRequest{VolumeId: volumeID}
-	for range maxListedPages {
-		page, err := wire.ListFiles.Call(ctx, r.getPeer(peerID), request)
+// listClaims bounds a listing, except for the MACs of the peer's own files and a mark for each. Content that is deleted
+// and uploaded again can leave any number of those in one volume, and a peer cannot invent them.
+func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID uint64) (claims []claim, err error) {
+	request, fileIDs := &wire.ListFilesRequest{VolumeId: volumeID}, map[[8]byte]crypt.FileID{}
+	for remainingCount := maxListedFiles; remainingCount >= 0; {
+		page, err := wire.ListFiles.Call(ctx, peer, request)
 		if err != nil {
 			return nil, err
-		}
-		if len(claims)+len(page.Files)+len(page.RemovedFiles) > maxListedFiles {
-			break
 		}
 		for index, entry := range slices.Concat(page.Files, page.RemovedFiles) {
 			c := claim{generation: entry.Generation}
@@ -66,13 +67,21 @@ func (r *recovery) listClaims(ctx context.Context, peerID, volumeID uint64) (cla
 			if err != nil {
 				return nil, err
 			}
+			// MACs follow the files, in ascending order, so a repeated one adds nothing.
+			if mac, isMAC := wire.DecodeTombstoneMAC(c.fileID, c.generation); !isMAC {
+				fileIDs[wire.GetFileIDPrefix(c.fileID)] = c.fileID
+			} else if c.generation > request.AfterGeneration && mac.IsValid(key, volumeID, fileIDs[mac.FileIDPrefix]) {
+				remainingCount += 2
+			}
 			claims, request.AfterGeneration = append(claims, c), max(request.AfterGeneration, c.generation)
 		}
-		if !page.More {
+		entryCount := len(page.Files) + len(page.RemovedFiles)
+		if !page.More && entryCount <= remainingCount {
 			return claims, nil
 		}
+		remainingCount -= max(entryCount, minPageFiles)
 	}
-	return nil, fmt.Errorf("the listing exceeds %d files or %d pages", maxListedFiles, maxListedPages)
+	return nil, fmt.Errorf("the listing exceeds %d entries besides those of valid MACs", maxListedFiles)
 }
 
 // verifyClaims returns, in their order, the candidates that a gateway reads and decrypts in full. The key of a file
