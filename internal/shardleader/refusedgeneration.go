@@ -49,7 +49,7 @@ func (l *Leader) recordRefusals(ctx context.Context, job *copyJob) {
 	}
 }
 
-// listRefusals returns an update for each of peerIDs that lists a tombstone of one of files from before a rollback.
+// listRefusals returns an update for each of peerIDs that lists a tombstone, or a later copy, of one of files from before a rollback.
 func (l *Leader) listRefusals(ctx context.Context, volume *catalog.Volume, files seqset.Set, peerIDs []uint64) (updates []*catalogpb.CopyUpdate) {
 	if files = files.Intersect(volume.Inherited); files.IsEmpty() || len(peerIDs) == 0 || l.Shard.GetMeta().CatalogVersion < wire.CatalogVersion3 {
 		return nil
@@ -74,6 +74,11 @@ func (l *Leader) listRefusals(ctx context.Context, volume *catalog.Volume, files
 			_ = l.visitListedPages(ctx, holderKey{volume.ID, peerID}, func(page *wire.ListFilesResponse) error {
 				for _, tombstone := range page.RemovedFiles {
 					if generation, isFound := generations[string(tombstone.FileId)]; isFound && tombstone.Generation >= generation {
+						refused = append(refused, generation)
+					}
+				}
+				for _, stored := range page.Files {
+					if generation, isFound := generations[string(stored.FileId)]; isFound && stored.Generation > generation {
 						refused = append(refused, generation)
 					}
 				}

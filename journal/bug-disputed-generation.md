@@ -1,0 +1,13 @@
+# A delete that three holders missed blocked the file's second upload after a restore
+
+**Found by** a model tester, on the first fix of [forged generations](bug-forged-generation.md).
+
+**Symptom.** Under an earlier release, three holders missed a delete, and the content was uploaded again. After a restore every `recover` exited with 8. When the three left, `fsck` called
+the file unreachable although five intact copies were online, and its upload got 503.
+
+**Cause.** `recover` did not record a later generation whose earlier one had three verified copies and no MAC. The other holders refused the earlier generation, and the leader
+looked for that only among their tombstones, so it began no replacement.
+
+**Fix.** `recover` rewrites the earlier copies under the later generation, and records that. Where three cannot be rewritten, the leader takes a later copy for a refusal too.
+
+**Tests.** `TestForgedGenerationRemovesNoOtherCopy`, whose evidence is the same, and `TestUploadReplacesGenerationThatHolderHasSuperseded`.
