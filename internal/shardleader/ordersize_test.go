@@ -3,7 +3,6 @@ package shardleader
 import (
 	"testing"
 	"time"
-
 )
 
 // A peer of an earlier release commits an order whole, and on a full disk has room for one index block.
