@@ -323,8 +323,10 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		report.RecoveredFiles += response.RecoveredCount
 		report.DeletedFiles += response.DeletedCount
 		report.MergedFiles += response.MergedCount
-		r.recordKeptFiles(ctx, volumeID, response.KeptFiles, listed)
-		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(selectClaims(batch, response.RecoveredGenerations), listed)
+		recovered := selectClaims(batch, response.RecoveredGenerations)
+		undeleted := slices.DeleteFunc(slices.Clone(recovered), func(c claim) bool { return !listed.isDeleted(c.fileID, c.generation) })
+		r.recordKeptFiles(ctx, volumeID, slices.Concat(response.KeptFiles, makeEntries(undeleted)), listed)
+		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(recovered, listed)
 	}
 	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
 		if _, err := commit(batch, &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch)}); err != nil {

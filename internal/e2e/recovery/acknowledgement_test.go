@@ -102,6 +102,17 @@ func TestRecoverWithoutBackupKeepsFileAcknowledgedAfterRestore(t *testing.T) {
 	})
 }
 
+func TestRecoverReportsForgottenFileAcknowledgedAfterDeleteAsKept(t *testing.T) {
+	c := startCluster(t, nil)
+	emptyBackupPath := c.takeBackup()
+	file, _, _, _ := c.undoDelete()
+	c.WaitUntil(func() error { return c.confirmFile(file) })
+	c.restoreBackup(emptyBackupPath)
+	if report := c.runRecover(cliutil.ExitSuccess); report.RecoveredFiles != 1 || report.KeptFiles != 1 || report.FirstKeptFiles[0].SHA256 != file.Hash {
+		t.Fatalf("recover reported %+v; expected it to recover and keep %s", report, file.Hash)
+	}
+}
+
 func TestRecoverDeletesFileWhoseDeleteFollowedItsAcknowledgement(t *testing.T) {
 	c := startCluster(t, nil)
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
