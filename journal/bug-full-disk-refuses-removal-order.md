@@ -13,4 +13,4 @@ the leader sends at most 500 files in an order, and dead files before marks.
 
 **Cost.** A large delete takes eight times as many orders and commands. A peer without any free space refuses marks once its index block is full.
 
-**Limit.** A tombstone needs space. Removals that free none, as of scattered files under 4 KiB or without hole punching, still wait once the reserve is used up.
+**Limit.** A tombstone needs space. Removals that free none, as of scattered files under 4 KiB or without hole punching, still wait once the reserve is used up (`TestFullDiskRemovesScatteredSmallFiles`).

@@ -1,10 +1,12 @@
 package pack
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -50,4 +52,19 @@ func TestMarksLeaveReserveForRemovals(t *testing.T) {
 	f.expectCode(f.removeWithMACs(files), link.CodeOK)
 	f.runBackgroundWork()
 	f.expectCode(f.Remove(request), link.CodeOK)
+}
+
+func TestFullDiskRemovesScatteredSmallFiles(t *testing.T) {
+	f := newFixture(t)
+	var removed []testFile
+	for pair := range slices.Chunk(f.fillDisk(5000, 600), 2) {
+		removed = append(removed, pair[0])
+	}
+	_ = f.removeWithMACs(removed) // Maintenance could free the space for the second attempt.
+	f.runBackgroundWork()
+	err := f.removeWithMACs(removed)
+	if err != nil {
+		f.expectCode(err, link.CodeFull)
+	}
+	testutil.ExpectFailure(t, "removals that leave no hole use up the reserve", err)
 }
