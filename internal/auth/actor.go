@@ -16,8 +16,6 @@ type Actor struct {
 	// IdempotencyKey is the value that all attempts of the request share. It is random if the client sent none, because
 	// the gateway too repeats a change whose result it has not received.
 	IdempotencyKey string
-	// Signature is that of a request without an idempotency key, if its client made it for this request alone.
-	Signature string
 	// ReplacedVersion lists the only versions that the request may destroy, or empty if it may destroy any.
 	ReplacedVersion string
 	// ArrivedAt is when the gateway had the request's header.
@@ -29,16 +27,11 @@ type actorKey struct{}
 
 // NewActorContext returns ctx with the Actor of request.
 func NewActorContext(ctx context.Context, request *http.Request, credential *Credential, requestID string) context.Context {
-	key := cmp.Or(GetIdempotencyKey(request), rand.Text())
+	// The AWS SDKs send the second header with every call, and keep its value for their retries.
+	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"), rand.Text())
 	return context.WithValue(ctx, actorKey{}, &Actor{
 		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})
-}
-
-// GetIdempotencyKey returns the key that the client of request sent, or "".
-func GetIdempotencyKey(request *http.Request) string {
-	// The AWS SDKs send the second header with every call, and keep its value for their retries.
-	return cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
 }
 
 // GetActor returns nil for a read, and for the gateway's own work.

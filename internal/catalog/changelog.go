@@ -78,14 +78,14 @@ func (l *changeLog) readRecentChange(key []byte) *wire.RecentChange {
 	return record
 }
 
-// recordChange notes that change, which has result, has changed key. endedMs is the date of the version that it ended, or zero.
-func (l *changeLog) recordChange(key []byte, change *wire.ChangeName, result *wire.NameResult, endedMs int64) {
+// recordChange notes that the change with result has changed key. endedMs is the date of the version that it ended, or zero.
+func (l *changeLog) recordChange(key []byte, result *wire.NameResult, endedMs int64) {
 	if l == nil {
 		return
 	}
 	record, hash := l.readRecentChange(key), sha256.Sum256(key)
 	record.Sequence = max(record.Sequence, result.FirstSequence)
-	record.ModifiedMs, record.Deadline = max(record.ModifiedMs, endedMs), change.Deadline
+	record.ModifiedMs = max(record.ModifiedMs, endedMs)
 	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
 

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -117,7 +116,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	}
 	log := t.openChangeLog(change.FenceSequence != nil)
 	log.numberChange(result)
-	switch first := cmp.Or(log.findRequest(change.RequestKey), log.findOvertakenSignature(change)); {
+	switch first := log.findRequest(change.RequestKey); {
 	case first != nil:
 		result = first
 		t.releaseReference(change.Object, result)
@@ -132,9 +131,9 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		}
 		// A request may follow a refused put with another one, but sends one delete.
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
-			record := &wire.NameResult{Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object}
-			log.recordRequest(change.RequestKey, record)
-			log.recordSignature(change, record)
+			log.recordRequest(change.RequestKey, &wire.NameResult{
+				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
+			})
 		}
 	}
 	t.write(outcomeKey, result)
@@ -180,7 +179,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
 			}
 			t.write(uploadKey, upload)
-			log.recordChange(uploadKey, change, result, 0)
+			log.recordChange(uploadKey, result, 0)
 		}
 		return status
 	}
@@ -213,7 +212,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
 	}
-	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
+	log.recordChange(key, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() {
 			log.stampVersion(key, next)

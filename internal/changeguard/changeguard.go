@@ -34,20 +34,8 @@ func ComputeRequestKey(ctx context.Context, directory *wire.Directory, subject .
 	if actor == nil || !directory.HasCatalogVersion(wire.CatalogVersion3) {
 		return nil
 	}
-	return hashFields(append([]any{actor.AccessKey, actor.IdempotencyKey}, subject...))
-}
-
-// ComputeSignatureKey is ComputeRequestKey for the request's auth.Actor.Signature, and returns nil without one.
-func ComputeSignatureKey(ctx context.Context, directory *wire.Directory, subject ...any) []byte {
-	if actor := auth.GetActor(ctx); actor != nil && actor.Signature != "" && directory.HasCatalogVersion(wire.CatalogVersion3) {
-		return hashFields(append([]any{"signature", actor.AccessKey, actor.Signature}, subject...))
-	}
-	return nil
-}
-
-func hashFields(fields []any) []byte {
 	digest := sha256.New()
-	for _, field := range fields {
+	for _, field := range append([]any{actor.AccessKey, actor.IdempotencyKey}, subject...) {
 		fmt.Fprintf(digest, "%q", fmt.Sprint(field))
 	}
 	return digest.Sum(nil)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -104,10 +102,6 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, origin any) {
 	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
 		change.Condition.GetEntityTag(), len(change.SourceReference), origin)
-	// A conditional change cannot be ordered freely, and a multipart upload ends only once.
-	if change.IsObjectChange() && change.UploadId == "" && proto.Size(change.Condition) == 0 {
-		change.SignatureKey = changeguard.ComputeSignatureKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, origin)
-	}
 }
 
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it

@@ -35,9 +35,6 @@ func (e *exchange) authorizeCredential(found *operation, isRead bool) error {
 		return nil
 	}
 	e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
-	if auth.GetIdempotencyKey(e.request) == "" && !e.signature.isPresigned {
-		auth.GetActor(e.ctx).Signature = e.signature.value
-	}
 	return credential.CheckWrite()
 }
 

@@ -1078,9 +1078,7 @@ type ChangeName struct {
 	// For a move, the reference of the version that is copied. The shard returns it to the request's other attempts.
 	SourceReference []byte `protobuf:"bytes,13,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
 	// The leader proposes the change only until then, and otherwise answers CodeAborted.
-	Deadline *LeaderTime `protobuf:"bytes,14,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	// Like request_key, for a client that sent no idempotency key, but also equal for its equal requests of one second.
-	SignatureKey  []byte `protobuf:"bytes,15,opt,name=signature_key,json=signatureKey,proto3" json:"signature_key,omitempty"`
+	Deadline      *LeaderTime `protobuf:"bytes,14,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,13 +1207,6 @@ func (x *ChangeName) GetSourceReference() []byte {
 func (x *ChangeName) GetDeadline() *LeaderTime {
 	if x != nil {
 		return x.Deadline
-	}
-	return nil
-}
-
-func (x *ChangeName) GetSignatureKey() []byte {
-	if x != nil {
-		return x.SignatureKey
 	}
 	return nil
 }
@@ -1360,9 +1351,7 @@ type RecentChange struct {
 	// The highest NameResult.first_sequence.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The latest modified_ms of a version that was replaced or deleted.
-	ModifiedMs int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
-	// The ChangeName.deadline of the latest change.
-	Deadline      *LeaderTime `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	ModifiedMs    int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,13 +1398,6 @@ func (x *RecentChange) GetModifiedMs() int64 {
 		return x.ModifiedMs
 	}
 	return 0
-}
-
-func (x *RecentChange) GetDeadline() *LeaderTime {
-	if x != nil {
-		return x.Deadline
-	}
-	return nil
 }
 
 // NameCondition restricts a put or delete to a state of the current object.
@@ -1630,8 +1612,6 @@ type NameResult struct {
 	SourceReference []byte `protobuf:"bytes,10,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
 	// With is_repeated, the object that the earlier attempt wrote. A copy's source may have changed since.
 	Object *ObjectRecord `protobuf:"bytes,11,opt,name=object,proto3" json:"object,omitempty"`
-	// In the record of a ChangeName.signature_key, the deadline of its first change.
-	Deadline *LeaderTime `protobuf:"bytes,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1741,13 +1721,6 @@ func (x *NameResult) GetSourceReference() []byte {
 func (x *NameResult) GetObject() *ObjectRecord {
 	if x != nil {
 		return x.Object
-	}
-	return nil
-}
-
-func (x *NameResult) GetDeadline() *LeaderTime {
-	if x != nil {
-		return x.Deadline
 	}
 	return nil
 }
@@ -2439,7 +2412,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xf4\x05\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xcf\x05\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2458,8 +2431,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vrequest_key\x18\f \x01(\fR\n" +
 	"requestKey\x12)\n" +
 	"\x10source_reference\x18\r \x01(\fR\x0fsourceReference\x125\n" +
-	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12#\n" +
-	"\rsignature_key\x18\x0f \x01(\fR\fsignatureKey\"}\n" +
+	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2478,12 +2450,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12/\n" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
-	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"\x82\x01\n" +
+	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"K\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
-	"modifiedMs\x125\n" +
-	"\bdeadline\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x84\x01\n" +
+	"modifiedMs\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +
@@ -2498,7 +2469,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xa8\x06\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf1\x05\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2516,8 +2487,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"modifiedMs\x12)\n" +
 	"\x10source_reference\x18\n" +
 	" \x01(\fR\x0fsourceReference\x123\n" +
-	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x125\n" +
-	"\bdeadline\x18\f \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12$\n" +
+	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xd7\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
@@ -2649,27 +2619,25 @@ var file_wire_names_proto_depIdxs = []int32{
 	9,  // 16: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
 	17, // 17: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
 	14, // 18: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	14, // 19: holdfast.wire.RecentChange.deadline:type_name -> holdfast.wire.LeaderTime
-	10, // 20: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	10, // 21: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	10, // 22: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	10, // 23: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 24: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 25: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	10, // 26: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	6,  // 27: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	14, // 28: holdfast.wire.NameResult.deadline:type_name -> holdfast.wire.LeaderTime
-	11, // 29: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	26, // 30: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	14, // 31: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	26, // 32: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	26, // 33: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	29, // 34: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 19: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	10, // 20: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	10, // 21: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	10, // 22: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 23: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 24: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	10, // 25: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	6,  // 26: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 27: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	26, // 28: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	14, // 29: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	26, // 30: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	26, // 31: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	29, // 32: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
