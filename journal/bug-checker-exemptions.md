@@ -40,6 +40,8 @@ The checker also wrongly reported S3's `RequestTimeTooSkewed` from a gateway who
 Fifteen parts of five fixes were disabled one at a time: readmissions, removed gateways, the two effects of a retention, and an old disk's last tombstone. Each fix's own test failed without its main part. Five parts had no failing test, and now have
 `TestRecordOfPeersFollowsRemovalOfGateway`, `TestReadmissionOfInvitationOutlastsRestore` and `TestFailedReleaseIsRetriedBeforeNextSweep`.
 
+A [second reading](second-reading-of-tests.md#a-third-reading) undid the serial large reads, and restored the flash crowd's former bound beside the new one.
+
 ## The unexplained runs
 
 Seeds 2000, 2001, 3002, 4000 to 4002 and 930222 had no violation in a second run. The flags of the first six were reconstructed from their description. Two or three clusters on one shared core then showed the earlier symptoms:

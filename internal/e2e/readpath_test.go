@@ -108,10 +108,11 @@ func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
 			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.content))))
 			t.Logf("%d reads through 3 gateways fetched the file %.2f times", readerCount, fetchedCopies)
 			// On a loaded machine, each gateway may skip a silent owner, and hedges add one chunk or one request each.
+			// The factor of 3 also limits the hedges.
 			latencyHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="latency"}`)
 			stallHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="stall"}`)
 			hedgedCopies := latencyHedges*crypt.ChunkSize/float64(len(file.content)) + stallHedges
-			if fetchedCopies < expectedCopies || fetchedCopies > float64(len(gateways))+hedgedCopies+0.01 {
+			if fetchedCopies < expectedCopies || fetchedCopies > min(3*expectedCopies, float64(len(gateways))+hedgedCopies+0.01) {
 				t.Errorf("the file was fetched %.2f times, at most %.2f by hedges; expected about %v", fetchedCopies, hedgedCopies, expectedCopies)
 			}
 		})

@@ -59,6 +59,8 @@ func deleteFile(c *clustertest.Cluster, file clustertest.File) {
 
 // disconnectPeers pauses peers until the gateway has closed their links, so that no call waits in their sockets.
 func disconnectPeers(c *clustertest.Cluster, peers ...string) (reconnect func()) {
+	// Just after a gateway's start, a shard leader also counts peers with open links as not online.
+	c.WaitForPeersOnline(len(c.Options.Peers))
 	c.ApplyToNodes(c.PauseNode, peers...)
 	c.WaitForPeersOnline(len(c.Options.Peers) - len(peers))
 	return func() { c.ApplyToNodes(c.ResumeNode, peers...) }
@@ -128,6 +130,20 @@ func TestRestartedGatewayServesFileWithMostPeersOffline(t *testing.T) {
 	c.ApplyToNodes(c.ResumeNode, majority[0])
 	c.WaitUntil(func() error { return c.CheckRead(file) })
 	testutil.ExpectFailure(t, "a gateway that restarts alone while most of its peers are offline", symptom)
+}
+
+// Nothing that runs differs from TestDeleteThatEveryStoppedPeerMissed.
+func TestRestartedGatewayServesFileOfRestartedPeers(t *testing.T) {
+	c := startCluster(t, 1)
+	file := c.Upload(clustertest.MakeContent(1000))
+	waitForRecentPeers(c)
+	restarted, coordinators := slices.Concat(c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RolePeer)), c.ListNodes(localcluster.RoleCoordinator)
+	c.ApplyToNodes(c.KillNode, slices.Concat(restarted, coordinators)...)
+	c.ApplyToNodes(c.StartNode, restarted...)
+	symptom := clustertest.Poll(confirmationPeriod, func() error { return c.CheckRead(file) })
+	c.ApplyToNodes(c.StartNode, coordinators...)
+	c.WaitUntil(func() error { return c.CheckRead(file) })
+	testutil.ExpectFailure(t, "a gateway that restarts alone together with its peers", symptom)
 }
 
 func TestOldDiskWithoutTombstoneEndsPublicReads(t *testing.T) {

@@ -136,6 +136,8 @@ type Probe struct {
 	Start, End Time
 	// Mismatch says how an answer broke the rule.
 	Mismatch string
+	// MayBeLostPut is set if the loss of an acknowledged conditional put would explain Mismatch.
+	MayBeLostPut bool
 }
 
 // Peer holds the labels that a peer declares, which define its churn group.

@@ -27,8 +27,6 @@ const (
 	mediaReadRate, mediaWriteRate = 20, 3
 	maxPlayerRequests             = 8
 	maxAbandonDelay               = 100 * time.Millisecond
-	// Concurrent reads of media would saturate an uplink below minConcurrentUplink bytes per second, and may then be refused.
-	minConcurrentUplink = 100e6 / 8
 )
 
 // mediaFile is a photo or a video. It has one writer at a time.
@@ -79,12 +77,6 @@ func (w *Workload) readAnyMediaFile(random *rand.Rand, gatewayIndex int) int {
 
 // readMedia acts as a download, a client that leaves, a range request or a player.
 func (w *Workload) readMedia(random *rand.Rand, gatewayIndex int, selected *file) int {
-	if w.options.MinUplink > 0 && w.options.MinUplink < minConcurrentUplink {
-		if !w.mediaReadMutex.TryLock() {
-			return statusNotSent
-		}
-		defer w.mediaReadMutex.Unlock()
-	}
 	r, size := request{method: MethodGet, file: selected, gatewayIndex: gatewayIndex}, len(selected.content)
 	switch draw := random.IntN(100); {
 	case draw < 20:

@@ -121,7 +121,7 @@ func (v *verifier) checkProbes(probes []Probe) {
 			v.report.Paths["incomplete multipart uploads that a rollback may have undone"]++
 			continue
 		}
-		if probe.Rule == RuleConditional && probe.Mismatch != "" && slices.ContainsFunc(v.rollbacks, isInterrupted) {
+		if probe.MayBeLostPut && slices.ContainsFunc(v.rollbacks, isInterrupted) {
 			v.report.Paths["conditional puts that a rollback may have undone"]++
 			continue
 		}

@@ -283,6 +283,10 @@ func TestRules(t *testing.T) {
 		put := s.addOperation(MethodPut, 20, 403)
 		put.Gateway, put.Message = s3EndpointPrefix+"0", "RequestTimeTooSkewed"
 	}
+	failConditionalPut := func(s *script, at float64, mayBeLostPut bool) {
+		s.addRollback(18)
+		s.Probes = []Probe{{Rule: RuleConditional, Start: convertSeconds(at), End: convertSeconds(at + 4), Mismatch: "mismatch", MayBeLostPut: mayBeLostPut}}
+	}
 	readFromSlowUplink := func(s *script, seconds float64) {
 		read := s.addOperation(MethodGet, 20, 200)
 		read.TransferTime, read.End = 15*time.Second, convertSeconds(20+seconds)
@@ -466,6 +470,9 @@ func TestRules(t *testing.T) {
 		"RemovedFileIsServedAfterRollback": {RuleDeleteVisible, readAfterForgottenDelete},
 		"SkewedGatewayRefusesSignature":    {"", func(s *script) { refuseSignature(s, "gateway-0") }},
 		"OtherGatewayRefusesSignature":     {RuleExactRead, func(s *script) { refuseSignature(s, "gateway-1") }},
+		"RollbackUndoesConditionalPut":     {"", func(s *script) { failConditionalPut(s, 29, true) }},
+		"ConditionalPutIsLostLater":        {RuleConditional, func(s *script) { failConditionalPut(s, 40, true) }},
+		"RollbackRefusesConditionalPuts":   {RuleConditional, func(s *script) { failConditionalPut(s, 29, false) }},
 		"ReadTakesTimeOfSlowUplink":        {"", func(s *script) { readFromSlowUplink(s, 29) }},
 		"ReadIsSlowerThanSlowUplink":       {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
 		"CopyAfterFaultOfItsPeer":          {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},

@@ -77,8 +77,6 @@ type Workload struct {
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
 	media    []*mediaFile
-	// mediaReadMutex is held during a read of media if the uplinks are slow.
-	mediaReadMutex sync.Mutex
 
 	mutex        sync.Mutex
 	createdCount uint64
