@@ -115,3 +115,30 @@ Most runs had two or four cores of an overloaded machine.
 
 Three more risks were found by reading. The client's tests of stuck requests had probe timeouts of 20 and 50 ms, and now use a fake clock. The test of held requests repeats a change that got 503 before
 its request was held. The test of a last name requires its 20 immediate 404s only after overwrites that took less than the documented 2 s. The reader's changes had no second reader.
+
+## A third reading
+
+A third model, which wrote none of them, read every change since `ac2e2cd` to a test, mock, timeout or checker rule that existed then. Its own changes had no second reader.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `lab/check` large reads | One at a time below 100 Mbit/s | **Weaker, and undone.** It changed the workload, and no run could saturate an uplink any more. Refusals at 3 to 5 Mbit/s are violations again. |
+| `lab/check` `readability` | At least twice the bytes' time on the slowest uplink | Justified: no system sends 16 MiB at 4 Mbit/s in 10 s. The limit is unchanged from 28 Mbit/s on, and in `make check`. |
+| `lab/check` lone gateway | It may refuse reads if half of its peers restarted. | It follows a documented cost of a fix. **That case had lost its test**, when the expected failure came to pause its peers. `TestRestartedGatewayServesFileOfRestartedPeers` shows it. |
+| `lab/check` `RequestTimeTooSkewed` | Accepted from the gateway whose clock is wrong | Justified: it is S3's answer, and another gateway's is a violation. |
+| `lab/check` `conditional` | A rollback excused any mismatch. | **Too wide, and narrowed** to what a lost put explains: two successes, or an empty listing. |
+| `e2e` `TestFlashCrowdFetchesOncePerGateway` | Three fetches plus the counted hedges | **Weaker:** any number of hedges passed. Both bounds now apply. Over 90 runs at a load average of up to 290, half of them on two cores, met both. |
+| `e2e` `TestFileIsWrittenAndReadWithFewBytesBetweenGateways` | 8 of 12 files, not three in a row at any attempt | Stricter against wrong routing |
+| `pack` cached reads | An ordinary read follows a refusal. | Justified: a peer does that too. One bound is unchanged, and the other is lower. |
+| `pack` `TestStartReadsOnlyIndexesAndBoundsOpenFiles` | The bound includes the index copy. | Stricter: it measures all packs. |
+| The packages' timeout | 30 minutes | It only ends a hung run. No test's own timeout changed. |
+| `e2e/revocations` tests of a restarted gateway | They first wait until its disk lists the peers. | It follows the product: peers that the disk does not list confirm nothing. |
+| `shardleader` late writes; slow destinations | The mock peer fences, and the mock gateway abandons. | As strict. `pack` and `gateway` test the real ones. |
+| `presence` `TestPartitionOutlastsRestartOfCoordinator` | The view gets a history. | Justified: the roster always passes one. |
+| `catalog` `TestOnlyTombstonesOfInheritedSlotsDeleteFile`; `shardleader` `TestRetentionEnds` | Replaced with the rules that they asserted | Stricter |
+| Other changes of `lab/check`, other former expected failures | | As strict or stricter |
+
+The two tests of forwarded hedges, `TestBackupFailsIfRepeatedReadSkipsChunk`, `TestUnrecordedUpdateIsRepeatedOnlyAtNextVersion` and `TestOfflinePeersOfEarlierReleaseDoNotPreventQuorum` each failed with its fix disabled.
+
+`TestDeleteThatEveryReachablePeerMissed` failed 1 of 3 runs with the race detector. Its set-up waited for no online peer, which a leader also reports just after a gateway's restart: in 3 of 20 runs the wait
+ended with the links open, so a removal order could reach the paused peers. It now first waits for all peers. Three other tests share that set-up.
