@@ -39,7 +39,7 @@ An unconditional put, a delete and a change of a bucket take up to two more roun
 
 **Requests that are all held.** If a proxy holds every attempt and the client gives up, no record refuses them. Our client therefore sends `Holdfast-Replaces`, first with
 no version. A gateway answers 428 with the version that the change would destroy, and checks it again under the fence. A held request cannot name a later write.
-`TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change, including the delete of a bucket, which the first fix had omitted. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
+`TestHeldRequestOfFailedChangeKeepsLaterUpload` shows it for each kind of change, including the delete of a bucket, which the first fix had omitted. A bucket's version covers its first 1,000 multipart uploads. It costs one more request and up to three more reads for each delete or overwrite, and a body of up to 1 MiB is sent twice.
 A deadline instead would refuse large uploads behind a buffering proxy. After four refusals the client omits the header, because one of N writers would pass in each round.
 
 **An outage hides the disconnect.** A model tester dropped a gateway's packets for 2 s, interrupted `rm -r` and ran `put`. The reset was lost, so the gateway took a new fence after the `put`.
@@ -50,5 +50,5 @@ The same tester showed that a move took its source from a later `put`; that vers
 **Repeated uploads by hash.** Two model testers found that a late attempt pinned a file that had a name by then, and wrote copies that an outage of the catalog then served. The leader now checks the key at the intent, and a recorded key never adds the reference.
 
 **What remains.** For any other client's held request, no fix exists. The gateway gets the same bytes on an open connection whether the client still waits or a proxy has held them, and
-must apply the first case. Our client's held request can still create a name that a later delete had removed, or repeat a change of metadata; neither destroys content. A move's delete of its source that was sent before the disconnect applies within its deadline, even if a script has removed the destination since; the two keys share no shard. A command that the leader proposed before its deadline can commit just after the 503, but
+must apply the first case. Our client's held request can still create a name that a later delete had removed, repeat a change of metadata, or delete an empty bucket that a later `bucket create` had found; none destroys content. A move's delete of its source that was sent before the disconnect applies within its deadline, even if a script has removed the destination since; the two keys share no shard. A command that the leader proposed before its deadline can commit just after the 503, but
 never after a later write. All rules need catalog version 3 and upgraded gateways, and the checks of the socket need Linux.

@@ -223,7 +223,7 @@ func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 
 // deleteVersion returns false and no error if record is not the bucket's version any more.
 func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket string, record *wire.BucketRecord) (isDone bool, err error) {
-	if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
+	if err := s.checkBucketVersion(ctx, bucket, record); err != nil {
 		return false, err
 	}
 	deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)

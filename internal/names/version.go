@@ -28,6 +28,22 @@ func (s *Store) CheckVersion(ctx context.Context, name Name) error {
 	return changeguard.CheckVersion(ctx, reference)
 }
 
+// checkBucketVersion is changeguard.CheckVersion for what the delete of a bucket ends: its record, and its multipart uploads.
+func (s *Store) checkBucketVersion(ctx context.Context, bucket string, record *wire.BucketRecord) error {
+	if !changeguard.NeedsVersion(ctx) {
+		return nil
+	}
+	uploads, err := s.ListUploads(ctx, bucket, ListOptions{Limit: MaxListEntries}, "")
+	if err != nil {
+		return err
+	}
+	fields := []any{record.Version}
+	for _, entry := range uploads.Entries {
+		fields = append(fields, entry.UploadID, entry.Upload.ModifiedMs)
+	}
+	return changeguard.CheckVersion(ctx, fields...)
+}
+
 // checkSilence returns errWrittenInSilence, by the clock of the gateway that wrote the name's current object.
 func (s *Store) checkSilence(ctx context.Context, name Name) error {
 	if start, end := changeguard.GetSilence(ctx); start.After(end) {

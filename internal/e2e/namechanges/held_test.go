@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -111,6 +112,13 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 			c.WaitUntil(func() error { return archive.DeleteBucket(ctx, "later") })
 			c.WaitUntil(func() error { return archive.CreateBucket(ctx, "later") })
 		}, func() { c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/later", nil) })
+	})
+	c.runSubtest("bucket-delete-before-multipart-upload", func(c testCluster) {
+		c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/scans", nil)
+		c.runWithHeldRequest(func(archive *client.Client) error { return archive.DeleteBucket(ctx, "scans") }, func() {
+			_, err := c.NewS3Client(0).CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: new("scans"), Key: new("video")})
+			c.Require(err)
+		}, func() { c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/scans", nil) })
 	})
 }
 
