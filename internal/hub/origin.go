@@ -20,18 +20,35 @@ func computeComputerID(computerDigest, invitationID uint64, address net.Addr) ui
 	if computerDigest == 0 {
 		return 0
 	}
-	addressAndPort, err := netip.ParseAddrPort(address.String())
-	if ip := addressAndPort.Addr().Unmap(); err == nil && !ip.IsLoopback() && !benchmarkPrefix.Contains(ip) {
+	if !isTrialAddress(address) {
 		invitationID = 0
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", computerDigest, invitationID, formatPrefix(address)))
 	return max(binary.BigEndian.Uint64(digest[:]), 1)
 }
 
+// computeComputerBootID returns a value that does not depend on the address at which a gateway sees the computer. It is 0
+// if either digest is, and on loopback and in test networks. Another volunteer cannot guess bootDigest.
+func computeComputerBootID(computerDigest, bootDigest uint64, address net.Addr) uint64 {
+	if computerDigest == 0 || bootDigest == 0 || isTrialAddress(address) {
+		return 0
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d", computerDigest, bootDigest))
+	return max(binary.BigEndian.Uint64(digest[:]), 1)
+}
+
+// isTrialAddress reports whether address is on loopback, in benchmarkPrefix, or not an IP address.
+func isTrialAddress(address net.Addr) bool {
+	addressAndPort, err := netip.ParseAddrPort(address.String())
+	ip := addressAndPort.Addr().Unmap()
+	return err != nil || ip.IsLoopback() || benchmarkPrefix.Contains(ip)
+}
+
 // addOrigin sets the fields of spec that the gateway derives from a peer's credentials and connection.
 func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn) error {
 	spec.InvitationTag = uint32(p.principal.InvitationID)
 	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr())
+	spec.ComputerBootId = computeComputerBootID(hello.ComputerDigest, hello.ComputerBootDigest, conn.RemoteAddr())
 	if len(hello.FormerCertificate) == 0 {
 		return nil
 	}

@@ -26,3 +26,24 @@ func TestOneComputerWithSeveralInvitationsIsOneComputer(t *testing.T) {
 		}
 	}
 }
+
+func TestComputerBootIDIsIndependentOfAddress(t *testing.T) {
+	address := &net.TCPAddr{IP: net.ParseIP("192.0.2.1")}
+	id := computeComputerBootID(1, 2, address)
+	if otherID := computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}); id == 0 || otherID != id {
+		t.Errorf("one computer has the boot IDs %d and %d", id, otherID)
+	}
+	if computeComputerBootID(1, 3, address) == id || computeComputerBootID(3, 2, address) == id {
+		t.Error("a clone, or a container with its own host name, has the computer's boot ID")
+	}
+	for name, actual := range map[string]uint64{
+		"no computerDigest": computeComputerBootID(0, 2, address),
+		"no bootDigest":     computeComputerBootID(1, 0, address),
+		"loopback":          computeComputerBootID(1, 2, &net.TCPAddr{IP: net.IPv6loopback}),
+		"test network":      computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("198.18.0.2")}),
+	} {
+		if actual != 0 {
+			t.Errorf("%s: the boot ID is %d; expected 0", name, actual)
+		}
+	}
+}

@@ -16,9 +16,14 @@ var getComputerName = sync.OnceValue(func() string {
 	return hostName + string(machineID)
 })
 
-// computeComputerDigest returns a value that is equal for a cluster's peers on one computer, or 0 if that is unknown.
-func computeComputerDigest(caPublicKey ed25519.PublicKey) uint64 {
-	name := getComputerName()
+// getKernelBootID returns the random ID of the running kernel, in which clones of one image differ. It is empty except on Linux.
+var getKernelBootID = sync.OnceValue(func() string {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(bootID)
+})
+
+// computeComputerDigest returns a value that is equal for a cluster's peers with one name, or 0 if name is empty.
+func computeComputerDigest(caPublicKey ed25519.PublicKey, name string) uint64 {
 	if name == "" {
 		return 0
 	}

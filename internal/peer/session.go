@@ -92,8 +92,9 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 		Spec:      d.getSpec(),
 		Health:    d.getHealth(),
 
-		FormerCertificate: stored.FormerCertificate,
-		ComputerDigest:    computeComputerDigest(stored.CAPublicKey),
+		FormerCertificate:  stored.FormerCertificate,
+		ComputerDigest:     computeComputerDigest(stored.CAPublicKey, getComputerName()),
+		ComputerBootDigest: computeComputerDigest(stored.CAPublicKey, getKernelBootID()),
 	})
 }
 

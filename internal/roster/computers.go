@@ -14,15 +14,53 @@ import (
 type computerTable struct {
 	// specs has each peer's declaration by its index, or nil.
 	specs []*wire.PeerSpec
-	// peers has the indexes by wire.PeerSpec.ComputerId. The labels of the first apply.
+	// computerIDs has each peer's result of resolveComputerID by its index.
+	computerIDs []uint64
+	// boots has the entries by wire.PeerSpec.ComputerBootId.
+	boots map[uint64]computerBoot
+	// peers has the indexes by computer ID. The labels of the first apply.
 	peers     map[uint64][]policy.PeerIndex
 	isApplied bool
+}
+
+// computerBoot is the computer ID that the peerCount peers of one running kernel share.
+type computerBoot struct {
+	computerID uint64
+	peerCount  int
+}
+
+// getComputerID returns 0 if the peer's computer is unknown.
+func (t *computerTable) getComputerID(index policy.PeerIndex) uint64 {
+	if int(index) >= len(t.computerIDs) {
+		return 0
+	}
+	return t.computerIDs[index]
+}
+
+// resolveComputerID replaces a peer's previous declaration with spec in t.boots, and returns the peer's computer ID.
+// wire.PeerSpec.ComputerId depends on the address that one gateway sees, so the peers of one kernel take that of the first.
+func (t *computerTable) resolveComputerID(previous, spec *wire.PeerSpec) uint64 {
+	if boot := t.boots[previous.GetComputerBootId()]; boot.peerCount > 1 {
+		boot.peerCount--
+		t.boots[previous.ComputerBootId] = boot
+	} else {
+		delete(t.boots, previous.GetComputerBootId())
+	}
+	if spec.GetComputerBootId() == 0 {
+		return spec.GetComputerId()
+	}
+	boot := t.boots[spec.ComputerBootId]
+	if boot.peerCount++; boot.peerCount == 1 {
+		boot.computerID = spec.ComputerId
+	}
+	t.boots[spec.ComputerBootId] = boot
+	return boot.computerID
 }
 
 // getEffectiveSpec returns a peer's declaration, with the labels of its computer if isApplied is set.
 func (t *computerTable) getEffectiveSpec(index policy.PeerIndex, isApplied bool) policy.PeerSpec {
 	spec := convertSpec(t.specs[index])
-	if peers := t.peers[t.specs[index].GetComputerId()]; isApplied && len(peers) > 1 {
+	if peers := t.peers[t.computerIDs[index]]; isApplied && len(peers) > 1 {
 		first := convertSpec(t.specs[peers[0]])
 		spec.TimeZoneMinutes, spec.HasTimeZone, spec.Network = first.TimeZoneMinutes, first.HasTimeZone, first.Network
 	}
@@ -33,7 +71,7 @@ func (t *computerTable) getEffectiveSpec(index policy.PeerIndex, isApplied bool)
 func (t *computerTable) listGroups(excludedID uint64) map[policy.PeerSpec]bool {
 	groups := map[policy.PeerSpec]bool{}
 	for index := 0; index < len(t.specs) && len(groups) < policy.RequiredGroupCount; index++ {
-		if t.specs[index] != nil && (excludedID == 0 || t.specs[index].ComputerId != excludedID) {
+		if t.specs[index] != nil && (excludedID == 0 || t.computerIDs[index] != excludedID) {
 			groups[getLabels(t.getEffectiveSpec(policy.PeerIndex(index), true))] = true
 		}
 	}
@@ -53,12 +91,13 @@ func (t *computerTable) hasRequiredGroups() bool {
 func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
 	t := &r.computers
 	if t.peers == nil {
-		t.peers = map[uint64][]policy.PeerIndex{}
+		t.peers, t.boots = map[uint64][]policy.PeerIndex{}, map[uint64]computerBoot{}
 	}
 	t.specs = append(t.specs, make([]*wire.PeerSpec, len(r.table.Peers)-len(t.specs))...)
+	t.computerIDs = append(t.computerIDs, make([]uint64, len(t.specs)-len(t.computerIDs))...)
 	changed := []policy.PeerIndex{index}
-	previousID, computerID := t.specs[index].GetComputerId(), spec.GetComputerId()
-	if t.specs[index] = spec; previousID != computerID {
+	previousID, computerID := t.computerIDs[index], t.resolveComputerID(t.specs[index], spec)
+	if t.specs[index], t.computerIDs[index] = spec, computerID; previousID != computerID {
 		t.peers[previousID] = slices.DeleteFunc(t.peers[previousID], func(other policy.PeerIndex) bool { return other == index })
 		if changed = append(changed, t.peers[previousID]...); len(t.peers[previousID]) == 0 {
 			delete(t.peers, previousID)
@@ -105,7 +144,7 @@ func (r *Roster) applyLabels(changed []policy.PeerIndex) {
 	if isApplied := t.hasRequiredGroups(); isApplied != t.isApplied {
 		t.isApplied = isApplied
 		for other := range t.specs {
-			if len(t.peers[t.specs[other].GetComputerId()]) > 1 {
+			if len(t.peers[t.computerIDs[other]]) > 1 {
 				changed = append(changed, policy.PeerIndex(other))
 			}
 		}

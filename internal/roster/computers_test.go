@@ -82,3 +82,34 @@ func TestReturnOfPeerRestoresItsComputersGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestComputerAtSeveralAddressesIsOneChurnGroup(t *testing.T) {
+	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
+	r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	for step, declaration := range []struct {
+		peerID, computerID, computerBootID uint64
+		expectedGroupCount                 int
+	}{
+		{1, 10, 100, 1}, {2, 20, 200, 2}, {3, 30, 0, 3},
+		{4, 11, 100, 3}, {5, 12, 100, 3}, // Other gateways see the first computer at other addresses.
+		{1, 13, 100, 3}, {4, 10, 100, 3}, // Its peers move to other gateways.
+		{1, 10, 101, 3}, {4, 11, 101, 3}, {5, 12, 101, 3}, // It restarts.
+		{6, 20, 201, 3}, // The second computer restarts without its first peer.
+		{7, 40, 400, 4}, {5, 50, 500, 5},
+	} {
+		r.publish(r.putPeer(declaration.peerID, &wire.PeerSpec{
+			ComputerId: declaration.computerID, ComputerBootId: declaration.computerBootID,
+			Network: fmt.Sprint("isp-", step), TimeZoneMinutes: new(int32(60 * step)),
+		}))
+		groups := map[int32]bool{}
+		for _, peer := range r.table.Peers {
+			groups[population.GetFactors(peer.Index).Group] = true
+		}
+		if len(groups) != declaration.expectedGroupCount {
+			t.Fatalf("step %d leaves %d groups; expected %d", step, len(groups), declaration.expectedGroupCount)
+		}
+	}
+	if _, isKept := r.computers.boots[100]; isKept {
+		t.Error("boots keeps an entry without peers")
+	}
+}

@@ -327,7 +327,7 @@ func (r *Roster) publish(peer Peer) {
 		return
 	}
 	r.table.Peers[peer.Index] = peer
-	r.promoteOnlinePeer(peer.Spec.GetComputerId())
+	r.promoteOnlinePeer(r.computers.getComputerID(peer.Index))
 	for _, subscriber := range r.subscribers {
 		subscriber.Put(peer.ID, peer)
 	}

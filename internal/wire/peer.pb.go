@@ -79,8 +79,10 @@ type PeerSpec struct {
 	// Set by the gateway: the low 32 bits of the invitation IDs of the peer's certificate, and of its former one. 0 if unknown.
 	InvitationTag       uint32 `protobuf:"fixed32,9,opt,name=invitation_tag,json=invitationTag,proto3" json:"invitation_tag,omitempty"`
 	FormerInvitationTag uint32 `protobuf:"fixed32,10,opt,name=former_invitation_tag,json=formerInvitationTag,proto3" json:"former_invitation_tag,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest and computer_boot_digest, at any address; 0 if unknown.
+	ComputerBootId uint64 `protobuf:"fixed64,11,opt,name=computer_boot_id,json=computerBootId,proto3" json:"computer_boot_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -179,6 +181,13 @@ func (x *PeerSpec) GetInvitationTag() uint32 {
 func (x *PeerSpec) GetFormerInvitationTag() uint32 {
 	if x != nil {
 		return x.FormerInvitationTag
+	}
+	return 0
+}
+
+func (x *PeerSpec) GetComputerBootId() uint64 {
+	if x != nil {
+		return x.ComputerBootId
 	}
 	return 0
 }
@@ -302,8 +311,10 @@ type HelloRequest struct {
 	FormerCertificate []byte `protobuf:"bytes,5,opt,name=former_certificate,json=formerCertificate,proto3" json:"former_certificate,omitempty"`
 	// A digest of the computer's name and machine ID, or 0.
 	ComputerDigest uint64 `protobuf:"fixed64,6,opt,name=computer_digest,json=computerDigest,proto3" json:"computer_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A digest of the random ID that the computer's kernel drew at its start, or 0.
+	ComputerBootDigest uint64 `protobuf:"fixed64,7,opt,name=computer_boot_digest,json=computerBootDigest,proto3" json:"computer_boot_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
@@ -374,6 +385,13 @@ func (x *HelloRequest) GetFormerCertificate() []byte {
 func (x *HelloRequest) GetComputerDigest() uint64 {
 	if x != nil {
 		return x.ComputerDigest
+	}
+	return 0
+}
+
+func (x *HelloRequest) GetComputerBootDigest() uint64 {
+	if x != nil {
+		return x.ComputerBootDigest
 	}
 	return 0
 }
@@ -1692,7 +1710,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\xc1\x03\n" +
+	"\x05Empty\"\xeb\x03\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1706,7 +1724,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"computerId\x12%\n" +
 	"\x0einvitation_tag\x18\t \x01(\aR\rinvitationTag\x122\n" +
 	"\x15former_invitation_tag\x18\n" +
-	" \x01(\aR\x13formerInvitationTagB\x14\n" +
+	" \x01(\aR\x13formerInvitationTag\x12(\n" +
+	"\x10computer_boot_id\x18\v \x01(\x06R\x0ecomputerBootIdB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +
@@ -1716,7 +1735,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"p\n" +
 	"\x0eEnrollResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12<\n" +
-	"\x1aaccepts_former_certificate\x18\x02 \x01(\bR\x18acceptsFormerCertificate\"\xfe\x01\n" +
+	"\x1aaccepts_former_certificate\x18\x02 \x01(\bR\x18acceptsFormerCertificate\"\xb0\x02\n" +
 	"\fHelloRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -1724,7 +1743,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x04 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12-\n" +
 	"\x12former_certificate\x18\x05 \x01(\fR\x11formerCertificate\x12'\n" +
-	"\x0fcomputer_digest\x18\x06 \x01(\x06R\x0ecomputerDigest\"\x9d\x01\n" +
+	"\x0fcomputer_digest\x18\x06 \x01(\x06R\x0ecomputerDigest\x120\n" +
+	"\x14computer_boot_digest\x18\a \x01(\x06R\x12computerBootDigest\"\x9d\x01\n" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
