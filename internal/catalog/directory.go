@@ -72,6 +72,13 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 	if lost := request.MergeDirectory; lost != nil && next.HasCatalogVersion(wire.CatalogVersion3) {
 		// Unlike a new revocation, one that had taken effect may remove the last read-write credential.
 		if next = next.MergeRevocations(lost); lost.Epoch == next.Epoch {
+			// A version that the root group has not exceeded is of a lost history. Deletes and revocations await only
+			// registered gateways, and one that is down cannot register itself.
+			if lost.Version >= next.Version {
+				for _, address := range lost.GatewayAddresses {
+					next.GatewayAddresses = editList(next.GatewayAddresses, address, "")
+				}
+			}
 			next.Version = max(next.Version, lost.Version+1)
 		}
 	}

@@ -64,3 +64,23 @@ func TestDeleteAwaitsGatewayThatRestoreMissed(t *testing.T) {
 	c.waitForStatus(http.StatusOK, 0, originalPath) // The peers have shown their records again.
 	c.waitForGatewayCount(1)
 }
+
+func TestGatewayThatOldDiskLacksIsRegisteredOnce(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	filePath := "/v1/files/" + c.Upload(clustertest.MakeContent(1001)).Hash
+	c.waitForGatewayCount(2)
+	c.ApplyToNodes(c.KillNode, c.gateways[1])
+	c.removeStoppedGateway()
+	restoreDisks := c.copyCoordinatorDisks()
+	c.ApplyToNodes(c.StartNode, c.gateways[1])
+	c.waitForGatewayCount(2)
+	c.revokeCredential(c.createCredential("waits for the gateways"))
+	c.ApplyToNodes(c.KillNode, c.gateways[1])
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+
+	c.waitForGatewayCount(2)
+	c.removeStoppedGateway()
+	c.WaitUntil(func() error { return c.checkStatus(http.StatusNoContent, 0, http.MethodDelete, filePath) })
+	c.waitForGatewayCount(1)
+}
