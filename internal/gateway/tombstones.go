@@ -78,7 +78,7 @@ type tombstoneLog struct {
 	// loadReceipts has, by shard, receiptCount at the start of the last complete load from the catalog.
 	loadReceipts map[uint32]uint64
 	shardCount   uint32
-	// isDamaged reports that the file lost synced records, and that not every shard has been loaded since.
+	// isDamaged reports that the file lost synced records or was invalidated, and that not every shard has been loaded since.
 	isDamaged bool
 }
 
@@ -151,7 +151,7 @@ func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	isDamaged := l.hasDamage()
-	needsRepair := l.fileShowsDamage && !isDamaged
+	needsRepair := l.fileShowsDamage != isDamaged
 	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
 	if !needsRepair && (len(records) == 0 || endIndex <= l.unsyncedIndex) {
 		return nil

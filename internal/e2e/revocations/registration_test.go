@@ -1,0 +1,44 @@
+//go:build unix
+
+package revocations
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// The root group's voters are the first three coordinators, and the shard's the last three.
+func TestRemovedGatewayThatRegistersAgainServesNoDeletedFile(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.GatewayCount, options.Peers = 4, 2, localcluster.GeneratePeers(3)
+		options.Settings.ShardCount, options.Settings.ReplicaCount = 1, 3
+	})
+	file, gateways := c.Upload(clustertest.MakeContent(1000)), c.ListNodes(localcluster.RoleGateway)
+	path, holders := "/v1/files/"+file.Hash, c.WaitForHolders(file, "online", 3)
+	c.WaitUntil(func() error { return checkSecondGateway(c, path, http.StatusOK) })
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.ApplyToNodes(c.PauseNode, gateways[1])
+	removeSilentGateway(c)
+	deleteFile(c, file)
+	shardVoters := c.ListNodes(localcluster.RoleCoordinator)[2:]
+	c.ApplyToNodes(c.KillNode, gateways[0], shardVoters[0], shardVoters[1])
+	c.ApplyToNodes(c.ResumeNode, gateways[1])
+	c.WaitUntil(func() error {
+		directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+		if err == nil && len(directory.GatewayAddresses) != 2 {
+			return fmt.Errorf("the root group has the gateways %v; expected 2", directory.GatewayAddresses)
+		}
+		return err
+	})
+	c.ApplyToNodes(c.StartNode, holders[0])
+	if clustertest.Poll(confirmationPeriod, func() error { return checkSecondGateway(c, path, http.StatusOK) }) == nil {
+		t.Error("the gateway serves the deleted file")
+	}
+	c.ApplyToNodes(c.StartNode, gateways[0], shardVoters[0], shardVoters[1])
+	c.WaitUntil(func() error { return checkSecondGateway(c, path, http.StatusNotFound) })
+}
