@@ -8,6 +8,6 @@ the file unreachable although five intact copies were online, and its upload got
 **Cause.** `recover` did not record a later generation whose earlier one had three verified copies and no MAC. The other holders refused the earlier generation, and the leader
 looked for that only among their tombstones, so it began no replacement.
 
-**Fix.** `recover` rewrites the earlier copies under the later generation, and records that. Where three cannot be rewritten, the leader takes a later copy for a refusal too.
+**Fix.** The leader takes a later copy for a refusal too, so the upload writes a new generation (`TestUploadReplacesGenerationThatHolderHasSuperseded`).
 
-**Tests.** `TestForgedGenerationRemovesNoOtherCopy`, whose evidence is the same, and `TestUploadReplacesGenerationThatHolderHasSuperseded`.
+**Failed attempt.** A rewrite of the earlier copies under the later generation [lost acknowledged files](bug-forged-generation.md), and was undone.

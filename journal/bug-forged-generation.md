@@ -6,23 +6,17 @@
 
 **Cause.** A copy authenticates its file, but not its volume or generation, and `recover` took a later generation for evidence of the earlier one's delete.
 
-**Fix.** All generations of a file have the same bytes. Unless the earlier one's delete has a MAC, `recover` has each online holder of it rewrite its own copy under the later generation,
-and records them all together. So an online holder keeps its bytes however many others lie, and the number of copies does not grow. No copy is moved to a generation that only one peer lists,
-or that the run gives to another file. If three verified copies cannot be rewritten, both generations stay and are reported in `duplicate_files`.
+**Fix.** Unless that delete has a MAC, the earlier generation is compared as in a merge between volumes. If it has three verified copies, or more than the later one
+has listed, both stay and are reported in `duplicate_files`.
 
-**Failed attempt.** The first fix only compared the numbers of copies. More liars than honest holders still won, and honest peers [could block a file](bug-disputed-generation.md).
+**Test.** `TestForgedGenerationRemovesNoOtherCopy` in `internal/e2e/recovery`.
 
-**Tests.** `TestForgedGenerationRemovesNoOtherCopy` in `internal/e2e/recovery`, with up to five of six holders lying, and `TestCopiesMoveOnlyToGenerationThatTheirFileGets`.
+**Cost.** If an earlier release deleted a file and stored it again, and that many holders missed the delete, the second upload's copies stay unrecorded until the file is deleted or those holders are offline for a run.
 
-**Cost.** Each such copy is read and written once, and needs room. If `recover` is interrupted in between, the catalog lacks those copies until the next run, in which
-the liars could claim that generation for another file.
+**Failed attempt.** All generations of a file have the same bytes, so `recover` had each online holder rewrite its copy under the later generation before it recorded that.
+A model tester then lost acknowledged files with honest peers, in two ways, and the rewrite was undone. The marks named the earlier generation, so after an interrupted run
+the only copies had a generation without a record or a mark, and the MAC of that generation's older delete removed them. An uninterrupted run discarded the marks.
 
-**Still open.** Two cases, of which `TestForgedGenerationRemovesNoCopyOfOfflineHolder` shows the first. The second follows from the code, and was not run.
-
-- An honest holder that is offline or full during the run removes its copy later. The leader could rewrite it on its return; that was not built, because the liars would use the second case.
-- The liars list their copies in another volume. They win if fewer than three honest holders are online, and no more than they. A rewrite does not help, since a copy in another pack is an additional one.
-
-Nothing authenticates the generation that stays. A file's key depends on its ID and size only, marks have no MAC, the restored catalog lacks the generation by definition, and an earlier release's delete has no MAC.
-Honest peers produce the same evidence after a second upload in a lost history. To keep both sides would leave each such file above the copy limit for good, and to keep the recorded side
-would trade verified copies for ones that may be gone. The copies that stay are verified, and the ordinary repair counts them, but it cannot know that their holders collude.
-Telling the cases apart needs a MAC with each copy, which no stored file has.
+**Still open.** With fewer than three honest holders online, at least as many lying ones (two or more) win, and keep the only copies (`TestForgedGenerationOfMostHoldersRemovesNoOtherCopy`, `TestForgedGenerationRemovesNoCopyOfOfflineHolder`).
+They can also list their copies in another volume, which looks like a second upload in a lost history. By the code, three that do so with a forgotten file can win a tie by being recorded first; that was not run.
+Honest peers produce the same evidence, so refusing it would leave each real duplicate above the copy limit for good. Telling them apart needs a MAC with each copy, which no stored file has.

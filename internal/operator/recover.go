@@ -303,15 +303,10 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
 	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
 	undecided := seqset.Set(state.Unknown).Union(seqset.Set(state.Inherited))
+	candidates = r.excludeDisputedClaims(ctx, volumeID, candidates, listed, undecided, &report)
+	result.unconfirmed = r.excludeDisputedClaims(ctx, volumeID, result.unconfirmed, listed, undecided, &report)
 	verified := r.verifyUnknownFiles(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
-	unconfirmed := r.verifyUnknownFiles(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
-	report.UnconfirmedFiles -= int64(len(unconfirmed))
-	rewritten := r.rewriteEarlierCopies(ctx, volumeID, listed.selectRewriteTargets(slices.Concat(verified, unconfirmed), result.removed), listed, undecided)
-	verified, unconfirmed = listed.splitByWitnessCount(slices.Concat(verified, unconfirmed), r.MinCopies)
-	report.UnconfirmedFiles += int64(len(unconfirmed))
-	verified = r.excludeDisputedClaims(ctx, volumeID, verified, listed, undecided, &report)
-	unconfirmed = r.excludeDisputedClaims(ctx, volumeID, unconfirmed, listed, undecided, &report)
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
 		request.Shard, request.VolumeId, request.Copies = shard, volumeID, listed.listCopies(batch)
 		request.Sha256 = listed.listDigests(batch)
@@ -337,11 +332,9 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	commitFiles := func(claims []claim, makeRequest func([]*wire.FileEntry) *wire.RecoverVolumeRequest) error {
 		for batch := range slices.Chunk(claims, maxCommandFiles) {
 			duplicates, err := commit(batch, makeRequest(makeEntries(batch)))
-			// Rewritten copies are recorded at once, before a later listing can give their generation to another file.
-			mergeable := slices.DeleteFunc(slices.Clone(duplicates), func(c claim) bool { return !mergesDuplicates && !rewritten[c] })
-			if err == nil && len(mergeable) > 0 {
+			if err == nil && mergesDuplicates && len(duplicates) > 0 {
 				request := makeRequest(makeEntries(duplicates))
-				request.Merges = r.planMerges(ctx, volumeID, mergeable, listed)
+				request.Merges = r.planMerges(ctx, volumeID, duplicates, listed)
 				duplicates, err = commit(duplicates, request)
 			}
 			if err != nil {
@@ -356,7 +349,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	}); err != nil {
 		return report, err
 	}
-	mergedCount := report.MergedFiles
+	mergedCount, unconfirmed := report.MergedFiles, r.verifyUnknownFiles(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
 	err = commitFiles(unconfirmed, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
 		return &wire.RecoverVolumeRequest{UnconfirmedFiles: files}
 	})
