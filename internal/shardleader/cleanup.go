@@ -147,8 +147,8 @@ func (m *maintenance) startTrim(ctx context.Context, state *volumeState, excess 
 	})
 }
 
-// startDistrustedEviction frees a slot of each file that is below floor and at the limit, if a distrusted peer has one,
-// or a peer whose copy is damaged and cannot be rewritten.
+// startDistrustedEviction frees a slot of each file that is below floor and has none that a repair may use, if a
+// distrusted peer has one, or a peer whose copy is damaged and cannot be rewritten.
 func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volumeState) {
 	var files seqset.Set
 	for _, holder := range state.volume.Holders {
@@ -160,13 +160,32 @@ func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volume
 			files = files.Union(holder.SelectReserved(state.work.belowFloor).Intersect(holder.Corrupt))
 		}
 	}
-	if !files.IsEmpty() {
-		files = files.Subtract(m.listFilesWithFreeSlot(state.volume))
+	if files.IsEmpty() || state.work.transfer.isRunning() {
+		return
 	}
-	if !files.IsEmpty() && !state.work.transfer.isRunning() {
-		job := &trimJob{Leader: m.Leader, volumeID: state.volume.ID, files: files, slotCount: m.Settings.GetCopyLimit() - 1, isForRepair: true}
+	job := &trimJob{Leader: m.Leader, volumeID: state.volume.ID, slotCount: m.Settings.GetCopyLimit() - 1, isForRepair: true}
+	if job.files = files.Subtract(m.listFilesWithFreeSlot(state.volume)); job.files.IsEmpty() {
+		job.slotCount--
+		job.files = files.Intersect(m.listFilesWithReserve(state)).Intersect(m.listUnexpirableExcess(state.volume, job.slotCount))
+	}
+	if !job.files.IsEmpty() {
 		m.startTask(ctx, taskTrim, &state.work.cleanup, job.run, nil)
 	}
+}
+
+// listFilesWithReserve returns the files whose last spare slot the policy does not spend: those with two reachable
+// copies and one on a departed holder.
+func (m *maintenance) listFilesWithReserve(state *volumeState) (files seqset.Set) {
+	if m.Settings.Spare == 0 {
+		return ""
+	}
+	for index := range state.volume.Holders {
+		holder := &state.volume.Holders[index]
+		if class := m.getAssessedClass(holder); class.includes(classCounted|classTrusted|classTimely) && !class.includes(classPresumed) {
+			files = files.Union(state.volume.ListCopies(holder))
+		}
+	}
+	return files.Intersect(state.reachable.listAtLeast(2))
 }
 
 // dropOneEmptyHolder stops when the volume changes, because a drop is valid for one version of it.

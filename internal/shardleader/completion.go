@@ -87,6 +87,10 @@ func (m *maintenance) deliverOwed(ctx context.Context, state *volumeState, holde
 			return false
 		}
 	}
+	if job.destination.PeerID != holder.PeerID {
+		// A copy that its destination was owed too settles only that debt.
+		unreserved = unreserved.Subtract(job.destination.Owed)
+	}
 	job.sourcePeerIDs = m.listSources(volume, job.files, job.destination.PeerID)
 	return m.startTransfer(ctx, taskCompletion, state, slot, job, func(ctx context.Context) error {
 		err := m.writeCopies(ctx, job)

@@ -116,9 +116,12 @@ func (s *volumeState) areOwedCopiesOverdue() bool {
 }
 
 // hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation, other than excludedID.
+// The planner must be locked.
 func (m *maintenance) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
+	repairBytes := estimateBytes(state.volume, state.work.belowFloor)
 	return m.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(m.peerList, func(peer *peerState) bool {
-		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID)
+		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) &&
+			m.planner.HasCapacity(peer.Index, repairBytes)
 	})
 }
 

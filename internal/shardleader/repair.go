@@ -81,12 +81,17 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 
 // listFilesWithFreeSlot returns the live files that have a free slot, or one that expireHolders would free.
 func (m *maintenance) listFilesWithFreeSlot(volume *catalog.Volume) seqset.Set {
-	return volume.Live.Subtract(volume.ListExcess(m.Settings.GetCopyLimit()-1, func(holder *catalog.Holder) seqset.Set {
+	return volume.Live.Subtract(m.listUnexpirableExcess(volume, m.Settings.GetCopyLimit()-1))
+}
+
+// listUnexpirableExcess returns the files that have more than slotCount slots, without those that expireHolders would free.
+func (m *maintenance) listUnexpirableExcess(volume *catalog.Volume, slotCount int) seqset.Set {
+	return volume.ListExcess(slotCount, func(holder *catalog.Holder) seqset.Set {
 		if m.getAssessedClass(holder).includes(classExpirable) {
 			return ""
 		}
 		return volume.ListSlots(holder)
-	}))
+	})
 }
 
 // listReceivableFiles returns the files that a holder lacks, and of which it has or can get a slot for a write.
