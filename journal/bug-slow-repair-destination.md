@@ -16,4 +16,4 @@ three such failures of the volume, so a repair ends even if every peer is slow.
 
 **Tests.** `TestRepairToSlowDownlinkDoesNotBlockAnother`, `TestRepairEndsIfEveryDestinationIsSlow`, `TestOnlySlowDestinationIsAbandoned`.
 
-**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The policy does not remember a slow peer, so each volume can try it. The fourth slow destination of a volume is kept. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.
+**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The policy does not remember a slow peer, so each volume can try it. A slow destination [beside other copies](bug-repair-abandons-usable-destination.md) is kept, and the fourth of a volume. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.

@@ -74,6 +74,10 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 		gateway: g, shard: shards[shardIndex], request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
 	}
+	if request.DestinationPeerId != 0 {
+		g.copyDestinations.Store(job, request.DestinationPeerId)
+		defer g.copyDestinations.Delete(job)
+	}
 	var monitor sync.WaitGroup
 	if request.AbandonsSlowDestination {
 		monitor.Go(func() { job.abandonSlowDestination(ctx) })

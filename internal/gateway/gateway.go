@@ -71,6 +71,8 @@ type Gateway struct {
 	backgroundUploads                         cancelQueue
 	writeBuffers, copyBuffers                 *semaphore.Weighted
 	slowSourceBuffers, slowDestinationBuffers *semaphore.Weighted
+	// copyDestinations maps each running copyJob that has a destination to that peer's ID.
+	copyDestinations sync.Map
 
 	shards     atomic.Pointer[[]*shard]
 	shardsOnce sync.Once

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A destination is slow if its job has read under slowDestinationBytes, which is 2 Mbit/s, after slowDestinationSampleCount
-	// samples, and waited for a source or the gateway's buffers in at most a quarter of them.
+	// samples, and in at most a quarter of them waited for a source or the gateway's buffers, or shared the gateway's uplink.
 	slowDestinationSampleInterval = 100 * time.Millisecond
 	slowDestinationSampleCount    = 300
 	slowDestinationBytes          = 15 * wire.PartSize / 2
@@ -19,17 +19,17 @@ const (
 
 // abandonSlowDestination ends the job if its destination is slow. It decides once, so it discards at most slowDestinationBytes.
 func (j *copyJob) abandonSlowDestination(ctx context.Context) {
-	start, readingSampleCount := time.Now(), 0
+	start, excusedSampleCount := time.Now(), 0
 	for range slowDestinationSampleCount {
 		if !syncutil.Sleep(ctx, slowDestinationSampleInterval) {
 			return
 		}
-		if j.readingPartCount.Load() > 0 {
-			readingSampleCount++
+		if j.readingPartCount.Load() > 0 || j.sharesUplink() {
+			excusedSampleCount++
 		}
 	}
 	transferredBytes := j.transferredBytes.Load()
-	if transferredBytes >= slowDestinationBytes || readingSampleCount > slowDestinationSampleCount/4 {
+	if transferredBytes >= slowDestinationBytes || excusedSampleCount > slowDestinationSampleCount/4 {
 		return
 	}
 	j.mutex.Lock()
@@ -37,4 +37,14 @@ func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 	j.isDestinationFull.Store(true)
 	j.failure = fmt.Errorf("destination %016x took at most %d bytes in %v", j.request.DestinationPeerId, transferredBytes, time.Since(start).Round(time.Second))
 	j.abort()
+}
+
+// sharesUplink reports whether the gateway is copying to another destination too. Its own uplink may then be the limit.
+func (j *copyJob) sharesUplink() bool {
+	for _, peerID := range j.gateway.copyDestinations.Range {
+		if peerID != j.request.DestinationPeerId {
+			return true
+		}
+	}
+	return false
 }

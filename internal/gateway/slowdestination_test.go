@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -38,4 +42,47 @@ func TestOnlySlowDestinationIsAbandoned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// countAbandonments runs one copy job for each of downlinks at the same time, each to its own destination.
+func countAbandonments(t *testing.T, downlinks ...int64) int32 {
+	t.Helper()
+	var count atomic.Int32
+	runSimulation(t, 1+len(downlinks), withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 10*partBytes, 1)
+		var requests sync.WaitGroup
+		for index, peer := range c.peers[1:] {
+			peer.downlink.Store(downlinks[index])
+			requests.Go(func() {
+				response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+					VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: peer.id,
+					AbandonsSlowDestination: true,
+				})
+				if response.GetIsDestinationFull() {
+					count.Add(1)
+				} else if err != nil || response.Failure != "" {
+					t.Errorf("the request for peer %d returned %v, %v", peer.id, response, err)
+				}
+			})
+		}
+		requests.Wait()
+		time.Sleep(10 * time.Minute) // The mock's messages in progress end. The clock is virtual.
+	})
+	return count.Load()
+}
+
+// Destinations that share the gateway's saturated uplink are all slow.
+func TestDestinationsThatShareUplinkAreKept(t *testing.T) {
+	const rate = wire.PartSize / 8
+	if count := countAbandonments(t, rate, rate, rate); count != 0 {
+		t.Errorf("%d of 3 equally slow destinations were abandoned; expected 0", count)
+	}
+}
+
+func TestSlowDestinationBesideAnotherIsAbandoned(t *testing.T) {
+	var symptom error
+	if countAbandonments(t, wire.PartSize/64, wire.PartSize/2) == 0 {
+		symptom = errors.New("the destination with 1/32 of the other's rate was kept")
+	}
+	testutil.ExpectFailure(t, "a gateway abandons no destination while it copies to another", symptom)
 }
