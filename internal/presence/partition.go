@@ -68,14 +68,19 @@ func (v *View) openPartitionWindow(g *gateway) {
 	if p == nil {
 		p = &partition{end: time.Now().Add(maxPartitionDuration)}
 	}
-	for peerID, report := range v.departures.Range {
-		if time.Since(report.(departure).time) < window {
-			p.addPeer(peerID.(uint64))
-		}
-	}
+	v.addRecentDepartures(p)
 	if peerCount := onlineCount + p.peerCount; peerCount >= minPartitionPeerCount {
 		p.minPeerCount, p.windowEnd = max(minPartitionPeerCount, peerCount/partitionShareDivisor), time.Now().Add(window)
 		g.partition.Store(p)
+	}
+}
+
+// addRecentDepartures adds the peers that left within the last window. It requires updateMutex.
+func (v *View) addRecentDepartures(p *partition) {
+	for peerID, report := range v.departures.Range {
+		if time.Since(report.(departure).time) < v.getPartitionWindow() {
+			p.addPeer(peerID.(uint64))
+		}
 	}
 }
 

@@ -41,18 +41,27 @@ func (v *View) reviewResumedPartition(g *gateway, p *partition) {
 	if v.settledLinkCount == 0 || slices.ContainsFunc(*v.gateways.Load(), isPending) {
 		return
 	}
-	resumed := &partition{}
-	for peerID, onlineTime := range p.candidates {
+	resumed := &partition{minPeerCount: max(minPartitionPeerCount, len(p.candidates)/partitionShareDivisor)}
+	var onlineTime, latestOnlineTime time.Time
+	for peerID, candidateTime := range p.candidates {
+		if candidateTime.After(latestOnlineTime) {
+			latestOnlineTime = candidateTime
+		}
 		if len(v.getLinks(peerID)) > 0 || v.hasDeparted(peerID) {
 			continue
 		}
-		resumed.addPeer(peerID)
-		if end := onlineTime.Add(maxPartitionDuration); end.After(resumed.end) {
-			resumed.end = end
+		if resumed.addPeer(peerID); candidateTime.After(onlineTime) {
+			onlineTime = candidateTime
 		}
 	}
-	if resumed.peerCount < max(minPartitionPeerCount, len(p.candidates)/partitionShareDivisor) {
-		resumed = nil
+	// Other gateways list the peers of a new partition until their links time out, so its window is still open.
+	windowEnd := onlineTime.Add(v.getPartitionWindow())
+	if resumed.peerCount < resumed.minPeerCount {
+		onlineTime, windowEnd = latestOnlineTime, time.Now().Add(v.getPartitionWindow())
+	}
+	if resumed.end = onlineTime.Add(maxPartitionDuration); time.Now().Before(windowEnd) {
+		resumed.windowEnd = windowEnd
+		v.addRecentDepartures(resumed)
 	}
 	g.partition.Store(resumed)
 	v.observationVersion.Add(1)

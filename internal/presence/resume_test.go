@@ -81,6 +81,7 @@ func TestRestartResumesNoOtherPartition(t *testing.T) {
 			t.resumePartition(1, 0)
 			t.loseGateway(t.far)
 			t.connectNearPeers(partitionTestPeerCount / partitionShareDivisor)
+			t.passTime(t.view.getPartitionWindow())
 		},
 		"gateway refused earlier": func(t *partitionTest) {
 			t.loseGateway(t.far)
@@ -103,6 +104,44 @@ func TestRestartResumesNoOtherPartition(t *testing.T) {
 		runResumeTest(t, name, func(t *partitionTest) {
 			start(t)
 			t.requireState(Offline, 1, 9)
+		})
+	}
+}
+
+// The near gateway lists the peers behind the partition until their links time out.
+func TestRestartAtStartOfPartitionResumesIt(t *testing.T) {
+	for name, start := range map[string]func(*partitionTest){
+		"peers vanish after the gateway": func(t *partitionTest) {
+			t.connectNearPeers(1)
+			t.loseGateway(t.far)
+			t.reportPeers(t.near, false, 1, 20)
+		},
+		"peers vanish before the gateway": func(t *partitionTest) {
+			t.connectNearPeers(1)
+			t.reportPeers(t.near, false, 1, 20)
+			t.loseGateway(t.far)
+		},
+		"a few peers had vanished": func(t *partitionTest) {
+			t.connectNearPeers(5)
+			t.loseGateway(t.far)
+			t.reportPeers(t.near, false, 5, 20)
+		},
+		"most peers had vanished": func(t *partitionTest) {
+			t.connectNearPeers(17)
+			t.reportPeers(t.near, false, 17, 18)
+			t.loseGateway(t.far)
+			t.reportPeers(t.near, false, 19, 20)
+		},
+	} {
+		runResumeTest(t, name, func(t *partitionTest) {
+			t.resumePartition(1, 0)
+			start(t)
+			t.passTime(time.Minute)
+			t.reportPeers(t.near, false, 21, 30)
+			t.requireState(Unknown, 1, 20)
+			t.requireState(Offline, 21, 30)
+			t.passTime(maxPartitionDuration - time.Minute)
+			t.requireState(Offline, 1, 30)
 		})
 	}
 }
