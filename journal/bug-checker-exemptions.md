@@ -75,7 +75,7 @@ Seeds 15 to 18 then ran with its flags, loop disks and read errors, at a load av
 | Seed | Violations | What the history and the logs show |
 | --- | --- | --- |
 | 15 | 108 of `no-deletion` | The limit is 3. In the file examined, a return made a fourth copy. One holder removed its copy, and was killed 1.3 s later. A second then removed its own, which left two for 4 s. The earlier rules report it too. |
-| 16 | 5 of `delete-visible` | Deletes answered 202 after 2 to 3 s, while no server had a fault. No cause was found. |
-| 18 | 97 of `copy-limit` | In the file examined, a sixth copy was written while holders were expired, and removed 7.5 s after their return, where the rule allows 5 s. The shards had leaders. |
+| 16 | 5 of `delete-visible` | Deletes answered 202 after 2 to 3 s, while no server had a fault. The two that the logs explain waited 1.5 s for one gateway's confirmation, which includes a sync of its disk. |
+| 18 | 97 of `copy-limit` | In the file examined, a sixth copy was written while holders were expired, and removed 7.5 s after their return, where the rule allows 5 s. The shards had leaders, and logged no failed eviction. In each, an order to discard a staged transfer reached its timeout of 2 s, which an eviction of that volume waits for. |
 
 A simulation [reproduces the first](bug-unconfirmed-removal.md), and no exemption was added. Load is the likely cause of the other two, which is not proven.

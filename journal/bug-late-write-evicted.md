@@ -14,4 +14,4 @@ rejected: the catalog's eviction is final, so undoing it needs a new command and
 **Tests.** `TestWriteJustBeforeEvictionOfItsSlotIsKept`, `TestLateWriteToUnusedSlotIsKept`, `TestFenceKeepsCopiesAndRefusesOtherWrites`, `TestWriteBesideFenceIsRefusedOrKept`.
 
 **Cost.** One more order and one more inventory, and a second until the slot is free. If the leader stops between the fence and the eviction, the peer refuses that file until the next leader evicts the slot.
-A peer of an earlier release can still lose such a surplus copy.
+A peer of an earlier release can still lose such a surplus copy (`TestLateWriteAtPeerOfEarlierReleaseIsKept`, an expected failure). Its only order that fences a slot also removes the bytes, and never freeing its slots would block repairs.

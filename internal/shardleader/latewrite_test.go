@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // checkLateWrites leaves three holders with unused slots, and lets setHook choose when their writes arrive. It returns an
@@ -61,4 +63,18 @@ func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
 			})
 		})
 	})
+}
+
+func TestLateWriteAtPeerOfEarlierReleaseIsKept(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+		s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
+		symptom = s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
+			s.onRemove = func(peer *mockPeer) error {
+				storeFile(peer)
+				return nil
+			}
+		})
+	})
+	testutil.ExpectFailure(t, "a peer of an earlier release ignores the fence of its unused slot", symptom)
 }
