@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -27,6 +28,19 @@ func TestRemovedGatewayThatRegistersAgainServesNoDeletedFile(t *testing.T) {
 	deleteFile(c, file)
 	shardVoters := c.ListNodes(localcluster.RoleCoordinator)[2:]
 	c.ApplyToNodes(c.KillNode, gateways[0], shardVoters[0], shardVoters[1])
+	// Until it steps down, the shard's leader would order the returning holder to remove its copy.
+	c.WaitUntil(func() error {
+		var list struct {
+			Coordinators []struct {
+				LeaderCount int `json:"leader_count"`
+			}
+		}
+		c.RequireOperatorCommand(cliutil.ExitSuccess, &list, "coordinators", "list")
+		if list.Coordinators[0].LeaderCount+list.Coordinators[1].LeaderCount != 1 {
+			return fmt.Errorf("the coordinators are %+v; expected only the root group's leader", list)
+		}
+		return nil
+	})
 	c.ApplyToNodes(c.ResumeNode, gateways[1])
 	c.WaitUntil(func() error {
 		directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
