@@ -6,7 +6,7 @@
 
 **Cause.** The computer ID includes the address prefix of one connection, and a computer's peers use different gateways.
 
-**Fix.** A peer also sends a digest of the kernel's random boot ID. The roster gives all peers with one name and boot ID the computer ID of the first, also when one moves to another gateway.
+**Fix.** A peer also sends a digest of the kernel's random boot ID. The roster gives all peers with one name and boot ID the computer ID of the first, also when one moves to another gateway. A leave compares boot IDs too when it looks for an offline peer of its computer.
 Clones of an image draw different boot IDs, and another volunteer cannot guess one, so neither merges households.
 
 **Rejected.** The boot ID alone would part a restarted computer from its peers that stay offline. Hardware addresses are random on many laptops, and repeat in virtual machines.
@@ -17,4 +17,4 @@ Clones of an image draw different boot IDs, and another volunteer cannot guess o
 
 **What remains.** Only Linux peers send a boot ID (`TestComputerWithoutBootIDAtTwoAddressesIsOneComputer`). Without one, a computer at two addresses equals two clones in two households.
 Other systems may have a substitute; none was tried, because they could not be run here. An offline peer from before its computer's restart is matched only by the prefix, so
-a leave may not wait for that peer's drive. That check also misses a peer that was seen at another prefix since the restart.
+a leave may not wait for that peer's drive.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 // checkLostFiles fails if a leaving holder lacks a file that it may have received, and no other holder can serve it.
@@ -26,9 +27,8 @@ func (m *maintenance) checkLostFiles(volume *catalog.Volume, leaving *catalog.Ho
 // checkOfflineSiblings covers a shared invitation, with which the mount point gets a peer ID of its own. It fails if an
 // offline peer of the same computer has a file that no other holder can serve.
 func (m *maintenance) checkOfflineSiblings(leaving *peerState) error {
-	computerID := leaving.Spec.GetComputerId()
 	for _, sibling := range m.peerList {
-		if computerID == 0 || sibling.Spec.GetComputerId() != computerID || sibling.IsOnline() {
+		if !isSameComputer(leaving.Spec, sibling.Spec) || sibling.IsOnline() {
 			continue
 		}
 		for _, state := range sibling.volumes {
@@ -38,6 +38,12 @@ func (m *maintenance) checkOfflineSiblings(leaving *peerState) error {
 		}
 	}
 	return nil
+}
+
+// isSameComputer also compares the boot IDs, because a computer ID depends on the address that one gateway sees.
+func isSameComputer(spec, other *wire.PeerSpec) bool {
+	return spec.GetComputerId() != 0 && spec.GetComputerId() == other.GetComputerId() ||
+		spec.GetComputerBootId() != 0 && spec.GetComputerBootId() == other.GetComputerBootId()
 }
 
 func (m *maintenance) checkReadable(volume *catalog.Volume, files seqset.Set) error {
