@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A destination is slow if its job has read under slowDestinationBytes, which is 2 Mbit/s, after slowDestinationSampleCount
+	// A destination is slow if its jobs have read under slowDestinationBytes, which is 2 Mbit/s, after slowDestinationSampleCount
 	// samples, and in at most a quarter of them waited for a source or the gateway's buffers, or shared the gateway's uplink.
 	slowDestinationSampleInterval = 100 * time.Millisecond
 	slowDestinationSampleCount    = 300
@@ -28,7 +28,7 @@ func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 			excusedSampleCount++
 		}
 	}
-	transferredBytes := j.transferredBytes.Load()
+	transferredBytes := j.sumDestinationBytes()
 	if transferredBytes >= slowDestinationBytes || excusedSampleCount > slowDestinationSampleCount/4 {
 		return
 	}
@@ -47,4 +47,14 @@ func (j *copyJob) sharesUplink() bool {
 		}
 	}
 	return false
+}
+
+// sumDestinationBytes returns what the running jobs with this job's destination have read.
+func (j *copyJob) sumDestinationBytes() (byteCount int64) {
+	for job, peerID := range j.gateway.copyDestinations.Range {
+		if peerID == j.request.DestinationPeerId {
+			byteCount += job.(*copyJob).transferredBytes.Load()
+		}
+	}
+	return byteCount
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -85,4 +86,33 @@ func TestSlowDestinationBesideAnotherIsAbandoned(t *testing.T) {
 		symptom = errors.New("the destination with 1/32 of the other's rate was kept")
 	}
 	testutil.ExpectFailure(t, "a gateway abandons no destination while it copies to another", symptom)
+}
+
+func TestDestinationOfSeveralJobsIsJudgedByTheirSum(t *testing.T) {
+	const jobCount = 4
+	for downlink, expectsAbandonment := range map[int64]bool{wire.PartSize / 2: false, wire.PartSize / 16: true} {
+		t.Run(fmt.Sprint(downlink, " bytes per second"), func(t *testing.T) {
+			runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				c.peers[1].downlink.Store(downlink)
+				var requests sync.WaitGroup
+				var abandonedCount atomic.Int32
+				for index := range jobCount {
+					file := c.addFile(uint64(1+index), 10*partBytes, 1)
+					requests.Go(func() {
+						response, _ := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+							VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2,
+							AbandonsSlowDestination: true,
+						})
+						if response.GetIsDestinationFull() {
+							abandonedCount.Add(1)
+						}
+					})
+				}
+				if requests.Wait(); (abandonedCount.Load() > 0) != expectsAbandonment {
+					t.Errorf("%d jobs were abandoned at %d bytes/s; expected abandonment: %t", abandonedCount.Load(), downlink, expectsAbandonment)
+				}
+				time.Sleep(10 * time.Minute) // The mock's messages in progress end. The clock is virtual.
+			})
+		})
+	}
 }
