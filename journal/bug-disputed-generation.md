@@ -11,3 +11,6 @@ looked for that only among their tombstones, so it began no replacement.
 **Fix.** The leader takes a later copy for a refusal too, so the upload writes a new generation (`TestUploadReplacesGenerationThatHolderHasSuperseded`).
 
 **Failed attempt.** A rewrite of the earlier copies under the later generation [lost acknowledged files](bug-forged-generation.md), and was undone.
+
+**Still open.** `recover` and `fsck` exit with 8 while the three are online (`TestRecoverRecordsSecondUploadThatThreeHoldersMissed`). Three lying holders produce the same evidence, and
+to record their generation would remove the honest copies. No copy is lost, and reads work.

@@ -15,7 +15,7 @@ has listed, both stay and are reported in `duplicate_files`.
 
 **Failed attempt.** All generations of a file have the same bytes, so `recover` had each online holder rewrite its copy under the later generation before it recorded that.
 A model tester then lost acknowledged files with honest peers, in two ways, and the rewrite was undone. The marks named the earlier generation, so after an interrupted run
-the only copies had a generation without a record or a mark, and the MAC of that generation's older delete removed them. An uninterrupted run discarded the marks.
+the only copies had a generation without a record or a mark, and the MAC of that generation's older delete removed them. An uninterrupted run [discarded the marks](bug-later-generation-drops-mark.md).
 
 **Still open.** With fewer than three honest holders online, at least as many lying ones (two or more) win, and keep the only copies (`TestForgedGenerationOfMostHoldersRemovesNoOtherCopy`, `TestForgedGenerationRemovesNoCopyOfOfflineHolder`).
 They can also list their copies in another volume, which looks like a second upload in a lost history. By the code, three that do so with a forgotten file can win a tie by being recorded first; that was not run.

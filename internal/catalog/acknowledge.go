@@ -88,6 +88,13 @@ func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolum
 	}
 }
 
+// isAcknowledgedAfterUpload reports whether an earlier generation has a mark from after the upload of file's generation,
+// and no later delete. File's generation may then be deleted, so only a merge, which verifies its copies, lets it stay.
+func (t *shardTransaction) isAcknowledgedAfterUpload(command *wire.RecoverVolumeRequest, earlierGeneration uint64, file *catalogpb.FileRecord) bool {
+	listed := t.getListedAcknowledgement(command, earlierGeneration)
+	return file.Generation <= listed && command.Marks[earlierGeneration].GetDeleted() < listed
+}
+
 // mayBeAcknowledgedAfterDelete reports whether the peers' marks fail to show that a delete followed a file's last
 // acknowledgement. Before catalog version 3, acknowledgements have no numbers.
 func mayBeAcknowledgedAfterDelete(file *catalogpb.FileRecord, command *wire.RecoverVolumeRequest) bool {

@@ -91,7 +91,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 	switch {
 	case t.isDeletedByClient(entry),
 		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
-			countHolders(volume, file.Generation) >= wire.MinWitnesses:
+			countHolders(volume, file.Generation) >= wire.MinWitnesses && !t.isAcknowledgedAfterUpload(command, entry.Generation, file):
 		// A client deleted the content after the rollback, or a later generation replaced this one.
 		t.recordGeneration(volume, entry, t.getFinalAcknowledgement())
 		return

@@ -298,6 +298,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		return report, err
 	}
 	listed := r.collectEvidence(ctx, volumeID)
+	listed.inheritMarks(seqset.Set(state.Unknown))
 	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.MinCopies)
 	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
