@@ -136,6 +136,8 @@ A third model, which wrote none of them, read every change since `ac2e2cd` to a 
 | `shardleader` late writes; slow destinations | The mock peer fences, and the mock gateway abandons. | As strict. `pack` and `gateway` test the real ones. |
 | `presence` `TestPartitionOutlastsRestartOfCoordinator` | The view gets a history. | Justified: the roster always passes one. |
 | `catalog` `TestOnlyTombstonesOfInheritedSlotsDeleteFile`; `shardleader` `TestRetentionEnds` | Replaced with the rules that they asserted | Stricter |
+| `presence` `TestRestartResumesNoOtherPartition` | One case waits for the partition's window. | It follows the [documented cost](bug-restart-at-partition-start.md) of a fix. |
+| `e2e/recovery` `TestForgedGenerationRemovesNoOtherCopy` | It lost three cases, and expects a duplicate again. | It follows an [undone fix](bug-forged-generation.md). The bug has its expected failure again. |
 | Other changes of `lab/check`, other former expected failures | | As strict or stricter |
 
 The two tests of forwarded hedges, `TestBackupFailsIfRepeatedReadSkipsChunk`, `TestUnrecordedUpdateIsRepeatedOnlyAtNextVersion` and `TestOfflinePeersOfEarlierReleaseDoNotPreventQuorum` each failed with its fix disabled.
