@@ -47,7 +47,7 @@ func (c *Client) ListReplicas(groupID uint32) []link.Caller {
 	g := c.getGroup(groupID)
 	voters := g.listVoters()
 	replicas := make([]link.Caller, 0, len(voters)+1)
-	leader := g.leader.Load()
+	leader := g.getPresumedLeader(voters)
 	if leader != nil {
 		replicas = append(replicas, leader)
 	}
@@ -77,6 +77,19 @@ func (g *group) listVoters() []string {
 		return nil
 	}
 	return directory.Groups[g.id].Voters
+}
+
+// getPresumedLeader returns the member that answered last, or nil if it is neither in voters nor another coordinator of
+// the directory. A released coordinator that starts from an old disk can answer as the leader of an outdated group.
+func (g *group) getPresumedLeader(voters []string) *member {
+	leader := g.leader.Load()
+	if leader == nil || slices.Contains(voters, leader.address) {
+		return leader
+	}
+	if directory := g.client.GetDirectory(); directory != nil && !slices.Contains(directory.ListCoordinators(), leader.address) {
+		return nil
+	}
+	return leader
 }
 
 // result is the outcome of one call to one member.
@@ -145,8 +158,7 @@ func (g *group) runRound(ctx context.Context, round int, attempt func(*member) r
 	}
 	var buffer [8]string
 	tried := buffer[:0]
-	presumed := g.leader.Load()
-	for next := presumed; ; {
+	for next := g.getPresumedLeader(voters); ; {
 		if next != nil {
 			if last = attempt(next); last.isFinal() {
 				return last, true

@@ -100,6 +100,38 @@ func TestLeaderOutsideIntendedVotersIsFound(t *testing.T) {
 	expectCode(t, c.callLeader(client), link.CodeOK)
 }
 
+// A replaced coordinator that starts from an old disk answers as the leader of its own, outdated group.
+func TestReleasedCoordinatorIsNotPresumedLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1)
+	client, released := c.connectClient(), c.coordinators[0]
+	expectCode(t, c.callLeader(client), link.CodeOK)
+	wire.RenewUpload.Handle(released.mux, func(context.Context, *wire.GenerationRequest) (*wire.Empty, error) {
+		return nil, link.Errorf(link.CodeConflict, "the released coordinator received the call")
+	})
+	directory, err := wire.NewDirectory(c.addresses[1:], c.settings, &wire.Credential{AccessKey: "first"})
+	expectCode(t, err, link.CodeOK)
+	directory.Epoch, directory.Version = 1, 2
+	c.leader.Store(c.coordinators[1])
+	c.coordinators[1].directory.Store(directory)
+	waitUntil(t, "the client has version 2", func() bool { return client.GetDirectory().Version == 2 })
+	if replicas := client.ListReplicas(wire.RootGroup); len(replicas) != 1 || replicas[0].(*member).address != c.addresses[1] {
+		t.Errorf("replicas are %v; expected only %s", replicas, c.addresses[1])
+	}
+	expectCode(t, c.callLeader(client), link.CodeOK)
+}
+
+func TestLeaderThatDirectoryLacksIsReachedByRedirect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1)
+	c.addresses = c.addresses[:1]
+	client := c.connectClient()
+	c.leader.Store(c.coordinators[1])
+	for range 2 {
+		expectCode(t, c.callLeader(client), link.CodeOK)
+	}
+}
+
 func BenchmarkGetLeader(b *testing.B) {
 	c := startCluster(b, 1, 1)
 	client := c.connectClient()
