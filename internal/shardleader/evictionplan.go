@@ -114,10 +114,15 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 		return false
 	}
 	if !j.isForUpload {
-		return true
+		return !slot.isReadable || len(filterSlots(slots, j.isSlotConfirmed)) > j.slotCount
 	}
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slots, others))
+}
+
+// isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
+func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
+	return j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline()
 }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/roster"
@@ -44,6 +46,8 @@ type trimJob struct {
 	verified, unreadable map[uint64]seqset.Set
 	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
 	compared, identical, empty evictionPlan
+	// isInventoried has the peers that were inventoried since the rollback. It is nil outside a recovery.
+	isInventoried map[uint64]bool
 }
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
@@ -78,6 +82,9 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 			return j.finishRemoval(ctx, volume, holder)
 		}
 	}
+	if err := j.loadInventoriedPeers(); err != nil {
+		return err
+	}
 	var plan evictionPlan
 	j.Roster.Read(func(table *roster.Table) { plan = j.planEvictions(table, volume, excess) })
 	switch {
@@ -89,6 +96,17 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
+}
+
+// loadInventoriedPeers omits the jobs of uploads and repairs, whose evictions make room for a new copy.
+func (j *trimJob) loadInventoriedPeers() error {
+	if j.isInventoried = nil; j.isForUpload || j.isForRepair || !j.Shard.GetMeta().History.GetMayLackFiles() {
+		return nil
+	}
+	return j.Group.View(func(reader pebble.Reader) (err error) {
+		j.isInventoried, err = catalog.ReadInventoriedPeers(reader)
+		return err
+	})
 }
 
 // finishRemoval sends the order that frees a holder's slots.
