@@ -85,6 +85,8 @@ type uploadSession struct {
 	// Store sets sealer, which has the body. Confirm sets comparison instead, and its session only reads.
 	sealer     *sealer
 	comparison *proofComparison
+	// requestKey is set for an upload by hash. Each intent carries it, so that a late attempt gets no targets.
+	requestKey []byte
 
 	// volumeID, file and isKnown are set by the first BeginUpload.
 	isKnown  bool
@@ -147,11 +149,10 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 }
 
 func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
-	var requestKey []byte
 	if len(reference) == 0 {
-		requestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+		s.requestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
 	}
-	if err := s.beginUpload(ctx, requestKey); err != nil {
+	if err := s.beginUpload(ctx); err != nil {
 		return false, err
 	}
 	synced, err := s.awaitRule(ctx)
@@ -167,7 +168,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		target.isRecorded = true
 	}
 	if len(reference) == 0 {
-		request.RequestKey = requestKey
+		request.RequestKey = s.requestKey
 		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
 			return false, err
 		}
@@ -192,14 +193,14 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
 	return &wire.BeginUploadRequest{
 		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
-		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()),
+		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()), RequestKey: s.requestKey,
 	}
 }
 
 // beginUpload commits the intent in a batch, and starts the first targets.
-func (s *uploadSession) beginUpload(ctx context.Context, requestKey []byte) error {
+func (s *uploadSession) beginUpload(ctx context.Context) error {
 	request, actor := s.newIntentRequest(), auth.GetActor(ctx)
-	request.RequiresCapacity, request.RequestKey = actor != nil && actor.IsBucketLimited(), requestKey
+	request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
 	switch {

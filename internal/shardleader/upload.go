@@ -17,6 +17,9 @@ import (
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
 func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
 	l.waitForTerm() // No generation is issued before the term is on record.
+	if err := l.checkRequestKey(request); err != nil {
+		return nil, err
+	}
 	if err := l.expireRestoredSlots(ctx, request.FileId); err != nil {
 		return nil, err
 	}
@@ -122,8 +125,15 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.F
 	if pending := catalog.GetPendingReplacement(file, l.Shard.GetVolume); pending != nil {
 		file, refused = pending, nil
 	}
+	// Only a check after the choice of the generation excludes one that follows the delete of this request's file.
+	checkAndRespond := func(file *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {
+		if err := l.checkRequestKey(request); err != nil {
+			return nil, err
+		}
+		return respond(file), nil
+	}
 	if refused == nil && catalog.HasGeneration(file) && l.isPublished(file) {
-		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return respond(file), nil }}, nil
+		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return checkAndRespond(file) }}, nil
 	}
 	var volume *openVolume
 	l.plan(func(table *roster.Table) { volume, err = l.reserveVolume(table, request) })
@@ -147,7 +157,7 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.F
 		if result.Err != nil {
 			return nil, result.Err
 		}
-		return respond(result.File), nil
+		return checkAndRespond(result.File)
 	}
 	return preparedWrite{&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_BeginUpload{BeginUpload: command}}, finish}, nil
 }

@@ -133,3 +133,15 @@ func (l *Leader) isRepeatedUpload(request *wire.BeginUploadRequest) (isRepeated 
 	})
 	return isRepeated, err
 }
+
+// checkRequestKey returns CodeAborted if another attempt of the upload has succeeded, and its file was deleted since. The
+// gateway then begins again, and its batch is answered with IsRepeated.
+func (l *Leader) checkRequestKey(request *wire.BeginUploadRequest) error {
+	if len(request.RequestKey) == 0 {
+		return nil
+	}
+	if isRepeated, err := l.isRepeatedUpload(request); err != nil || !isRepeated {
+		return err
+	}
+	return link.Errorf(link.CodeAborted, "another attempt with this request key has stored the file, which was then deleted")
+}
