@@ -17,3 +17,15 @@ begins again, and answers as the first attempt did.
 **Tests.** `TestLateAttemptWritesNoCopyAfterBatchWithoutTargets`, `TestLateAttemptOfDeletedUploadGetsNoTargets` and `TestIntentThatCommitsAfterDeleteOfItsUploadGetsNoTargets` each fail without the fix.
 
 **Cost.** Up to four more local reads on the leader for each intent of an upload by hash. No format or message changes.
+
+## What remains: a put by name
+
+A search for the same mistake found it in puts by name. They commit their file before the name's shard recognizes the key, so a late attempt stores deleted content again, and it is served
+by hash until the gateway has released that reference. The name does not change. `TestLateAttemptOfPutByNameRevivesNoDeletedFile` showed that in 20 of 20 runs, and is marked as expected to fail.
+
+No fix was built. Two were considered:
+
+- **Ask the name's shard first, and skip the upload.** The other attempt can still succeed, and both deletes follow, between that question and the upload. And if the key's record
+  expires before the change is applied, the name gets no file.
+- **Check the key in the file's shard, as above.** That shard cannot tell a deleted name from a first attempt that failed after its upload, whose retry must store the file. It would have to record the key, and the gateway
+  then ask the name's shard. That could work, but changes the state machine and both shards' part in every put.
