@@ -183,8 +183,13 @@ func TestRecoverReportsWhatItCannotRecord(t *testing.T) {
 	}
 	cluster.destroyCoordinators()
 	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards=1", "--target=3", "--heartbeat-interval=1s")
-	cluster.replacePeer(cluster.listNodes(localcluster.RolePeer)[0], newUnlistingMux())
+	peerName := cluster.listNodes(localcluster.RolePeer)[0]
+	conn := cluster.replacePeer(peerName, newUnlistingMux())
 	cluster.waitUntil(func() error {
+		// The gateway closes its connections when it learns the new shard count, which can be after the mock has connected.
+		if conn.Err() != nil {
+			conn = cluster.replacePeer(peerName, newUnlistingMux())
+		}
 		var report operator.RecoveryReport
 		err := tryOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover")
 		if err == nil && (report.WrongShardFiles == 0 || report.PeersFailed != 1) {
