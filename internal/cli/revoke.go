@@ -24,9 +24,11 @@ const (
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 func commitRevocation(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field, value string) error {
-	if _, err := run.UpdateDirectory(ctx, request); err != nil {
+	directory, err := run.UpdateDirectory(ctx, request)
+	if err != nil {
 		return err
 	}
+	run.SpreadRevocations(ctx, directory, "") // An absent gateway learns of it when it returns.
 	return cliutil.PrintResult(run.command, map[string]string{field: value}, "revoked "+value+"\n")
 }
 

@@ -23,9 +23,19 @@ func (s *Session) RevokeCredential(ctx context.Context, accessKey string) error 
 	if err != nil {
 		return err
 	}
+	if pending := s.SpreadRevocations(ctx, directory, accessKey); len(pending) > 0 {
+		return link.Errorf(link.CodeUnavailable, "credential %s is revoked, but the gateways %v have not confirmed that and may still accept it for reads; "+
+			"repeat the command once they are back, or after holdfast gateways remove", accessKey, pending)
+	}
+	return nil
+}
+
+// SpreadRevocations waits until the gateways and their peers have the revocations of directory, and returns the gateways
+// that have not confirmed them in time. accessKey is that of a revoked credential, or empty.
+func (s *Session) SpreadRevocations(ctx context.Context, directory *wire.Directory, accessKey string) (pending []string) {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	pending := make([]string, len(directory.GatewayAddresses))
+	pending = make([]string, len(directory.GatewayAddresses))
 	var calls sync.WaitGroup
 	for index, address := range directory.GatewayAddresses {
 		calls.Go(func() {
@@ -38,11 +48,7 @@ func (s *Session) RevokeCredential(ctx context.Context, accessKey string) error 
 		})
 	}
 	calls.Wait()
-	if pending = slices.DeleteFunc(pending, func(address string) bool { return address == "" }); len(pending) > 0 {
-		return link.Errorf(link.CodeUnavailable, "credential %s is revoked, but the gateways %v have not confirmed that and may still accept it for reads; "+
-			"repeat the command once they are back, or after holdfast gateways remove", accessKey, pending)
-	}
-	return nil
+	return slices.DeleteFunc(pending, func(address string) bool { return address == "" })
 }
 
 // waitForRevocation reports whether a gateway has adopted committed, or a later directory, before ctx ends.

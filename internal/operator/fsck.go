@@ -120,11 +120,26 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 }
 
 // getCheckCaller returns a shard's leader. A verification has no timeout, because the peers' uplinks determine its duration.
+// It ends instead when no leader answers a request for the shard's status.
 func (s *Session) getCheckCaller(shard uint32, shouldVerify bool) link.Caller {
-	if shouldVerify {
-		return link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard)))
+	if !shouldVerify {
+		return s.getShardLeader(shard)
 	}
-	return s.getShardLeader(shard)
+	return link.CallerFunc(func(parent context.Context, request link.Request) (link.Response, error) {
+		ctx, cancel := context.WithCancelCause(parent)
+		stop := syncutil.StartPeriodic(progressInterval, func() {
+			if _, err := wire.GetShardStatus.Call(ctx, s.getShardLeader(shard), &wire.ShardRequest{Shard: shard}); err != nil {
+				cancel(link.Errorf(link.CodeUnavailable, "the shard's leader does not answer: %v", err))
+			}
+		})
+		defer stop()
+		defer cancel(nil)
+		response, err := link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard))).Call(ctx, request)
+		if err != nil && ctx.Err() != nil && parent.Err() == nil {
+			err = context.Cause(ctx)
+		}
+		return response, err
+	})
 }
 
 func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {

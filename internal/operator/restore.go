@@ -75,7 +75,7 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 	if err := editSettings(edited); err != nil {
 		return nil, err
 	}
-	raiseCopyCounts(directory.Settings, edited)
+	directory.Settings.RaiseCopyCounts(edited)
 	if directory.Settings.ReplicaCount = edited.ReplicaCount; !proto.Equal(directory.Settings, edited) {
 		return nil, fmt.Errorf("only the replica count can differ from the backup's settings {%v}, and target, spare and floor can be higher", b.Directory.Settings)
 	}
@@ -88,11 +88,6 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 		directory.CatalogVersion = fresh.CatalogVersion
 	}
 	return directory, nil
-}
-
-// raiseCopyCounts gives settings the higher of both numbers of copies. A lower limit would remove copies for good.
-func raiseCopyCounts(settings, other *wire.Settings) {
-	settings.Target, settings.Spare, settings.Floor = max(settings.Target, other.GetTarget()), max(settings.Spare, other.GetSpare()), max(settings.Floor, other.GetFloor())
 }
 
 // Restore creates the directory's cluster on empty coordinators, with the backup's records. With a nil backup the

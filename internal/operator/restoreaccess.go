@@ -31,7 +31,7 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 		if backup == nil || isLaterDirectory(answer, backup.Directory) {
 			addGateways(merged, answer.GetGatewayAddresses())
 		}
-		raiseCopyCounts(merged.Settings, answer.GetSettings())
+		merged.Settings.RaiseCopyCounts(answer.GetSettings())
 		merged.EpochTimeMs = advanceEpochTime(merged.EpochTimeMs, answer.GetEpochTimeMs())
 	}
 	return merged

@@ -27,6 +27,7 @@ func (s *Session) CloseInvitation(ctx context.Context, invitationID uint64) erro
 	if err != nil {
 		return err
 	}
+	s.SpreadRevocations(ctx, directory, "") // The following calls report a gateway that is absent.
 	for _, address := range directory.GatewayAddresses {
 		err := wire.CheckProgramVersion(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, address, wire.CatalogVersion2)
 		if link.GetCode(err) == link.CodeConflict {

@@ -101,6 +101,18 @@ func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
 	return volumes
 }
 
+// HasUnavailablePack reports whether ListInventory may omit copies of a shard.
+func (s *Store) HasUnavailablePack(shard uint32) bool {
+	return slices.ContainsFunc(s.listRegisteredPacks(), func(p *pack) bool {
+		if wire.GetVolumeShard(p.volumeID) != shard {
+			return false
+		}
+		_ = p.loadOnce() // The pack remembers its failure.
+		_, failure := p.checkFile()
+		return failure != nil
+	})
+}
+
 // ListDamagedVolumes returns the volumes of a shard that have a damaged copy, with the generations of those copies.
 func (s *Store) ListDamagedVolumes(shard uint32) (volumes []*wire.VolumeInventory) {
 	for _, p := range s.listRegisteredPacks() {

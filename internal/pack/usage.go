@@ -113,11 +113,11 @@ func MeasureBytes(dataDirectory string) (totalBytes int64) {
 	return totalBytes
 }
 
-// ListVolumeIDs returns the volumes that have a copy or a tombstone, in ascending order.
+// ListVolumeIDs returns the volumes that have a copy or a tombstone, or may have because their pack is unavailable, in ascending order.
 func (s *Store) ListVolumeIDs() (volumeIDs []uint64) {
 	for _, p := range s.listPacks() {
 		p.mu.Lock()
-		if len(p.entries) > 0 {
+		if len(p.entries) > 0 || p.failure != nil {
 			volumeIDs = append(volumeIDs, p.volumeID)
 		}
 		p.mu.Unlock()

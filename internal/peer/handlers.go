@@ -148,5 +148,9 @@ func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryReque
 	if !d.store.GetHealth().Serving {
 		return nil, link.Errorf(link.CodeUnavailable, "disk of data directory %s is stalled or failing", d.directory)
 	}
-	return &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}, nil
+	// A pack can fail or recover during the listing.
+	wasIncomplete := d.store.HasUnavailablePack(request.Shard)
+	response := &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}
+	response.IsIncomplete = wasIncomplete || d.store.HasUnavailablePack(request.Shard)
+	return response, nil
 }

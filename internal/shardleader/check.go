@@ -134,6 +134,13 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 		}
 		response.FileCount += held.Subtract(reachableElsewhere).Count()
 	}
+	// No other copy of a forgotten file is on record.
+	if l.Shard.GetMeta().History.GetMayLackFiles() {
+		counts := l.history.countUnrecordedCopies()
+		for _, peerID := range request.PeerIds {
+			response.FileCount += counts[peerID]
+		}
+	}
 	return response, nil
 }
 

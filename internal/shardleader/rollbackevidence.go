@@ -27,7 +27,7 @@ const (
 )
 
 // noteInventory keeps the generations, of those that a peer listed by volume, of which the catalog has no record.
-func (h *historyMonitor) noteInventory(peerID uint64, listed map[uint64]seqset.Set) {
+func (h *historyMonitor) noteInventory(peerID uint64, listed map[uint64]seqset.Set, isComplete bool) {
 	sample := map[uint64]seqset.Set{}
 	for _, volumeID := range slices.Sorted(maps.Keys(listed)) {
 		if generations := h.listUnrecorded(volumeID, listed[volumeID]); !generations.IsEmpty() && len(generations) <= maxSampledBytes {
@@ -43,7 +43,7 @@ func (h *historyMonitor) noteInventory(peerID uint64, listed map[uint64]seqset.S
 		return
 	}
 	delete(h.unrecorded, peerID)
-	if h.Shard.GetMeta().History.GetMayLackFiles() {
+	if isComplete && h.Shard.GetMeta().History.GetMayLackFiles() {
 		h.cleanPeerIDs[peerID] = true
 	}
 }

@@ -1209,8 +1209,10 @@ type InventoryResponse struct {
 	Volumes []*VolumeInventory     `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The shard's volumes that have damaged copies. Their generations are those copies.
 	DamagedVolumes []*VolumeInventory `protobuf:"bytes,2,rep,name=damaged_volumes,json=damagedVolumes,proto3" json:"damaged_volumes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if a pack of the shard is unavailable, and may have further copies.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InventoryResponse) Reset() {
@@ -1255,6 +1257,13 @@ func (x *InventoryResponse) GetDamagedVolumes() []*VolumeInventory {
 		return x.DamagedVolumes
 	}
 	return nil
+}
+
+func (x *InventoryResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type VolumeInventory struct {
@@ -1808,10 +1817,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vorder_token\x18\x04 \x01(\x10R\n" +
 	"orderToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbb\x01\n" +
 	"\x11InventoryResponse\x128\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\x12G\n" +
-	"\x0fdamaged_volumes\x18\x02 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0edamagedVolumes\"n\n" +
+	"\x0fdamaged_volumes\x18\x02 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0edamagedVolumes\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"n\n" +
 	"\x0fVolumeInventory\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +

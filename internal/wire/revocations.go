@@ -8,13 +8,19 @@ import (
 
 // MergeRevocations returns d with the revocations that other has and d has lost, or d itself if there are none. other may
 // be nil, older or newer than d, or of another history: a revocation that d has undone by a readmission is ignored.
-// After a restore, it also adds the gateways that registered after the backup.
+// It also adopts higher numbers of copies. After a restore, it adds the gateways that registered after the backup.
 func (d *Directory) MergeRevocations(other *Directory) *Directory {
 	if d == nil || other == nil || d == other {
 		return d
 	}
 	merged := proto.CloneOf(d)
 	merged.mergeLostGateways(other)
+	if d.Settings != nil && d.HasCatalogVersion(CatalogVersion3) {
+		// Two histories can have raised target and spare beyond their common limit.
+		if merged.Settings.RaiseCopyCounts(other.Settings); merged.Settings.Validate() != nil {
+			merged.Settings = proto.CloneOf(d.Settings)
+		}
+	}
 	// Earlier versions do not count readmissions.
 	if other = d.RestoreSource.inferRevocations(other); other.HasCatalogVersion(CatalogVersion3) {
 		merged.RevokedAccessKeys = appendMissing(merged.RevokedAccessKeys, other.RevokedAccessKeys)

@@ -74,6 +74,11 @@ func (s *Settings) Validate() error {
 	return nil
 }
 
+// RaiseCopyCounts gives s the higher of both numbers of copies. A lower limit would remove copies for good.
+func (s *Settings) RaiseCopyCounts(other *Settings) {
+	s.Target, s.Spare, s.Floor = max(s.Target, other.GetTarget()), max(s.Spare, other.GetSpare()), max(s.Floor, other.GetFloor())
+}
+
 // NewDirectory returns the first directory of a cluster, with a random epoch.
 func NewDirectory(coordinatorAddresses []string, settings *Settings, credential *Credential) (*Directory, error) {
 	if err := settings.Validate(); err != nil {

@@ -1,0 +1,28 @@
+//go:build unix
+
+package rollback
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestRollbackKeepsRaisedSettings(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	restoreDisks := c.copyCoordinatorDisks()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "raise", "--target", "4", "--spare", "9")
+	c.createCredential("later") // The gateway then has the settings too.
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	c.WaitUntil(func() error {
+		directory, err := clusterclient.UpdateDirectory(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+		if settings := directory.GetSettings(); err == nil && (settings.Target != 4 || settings.Spare != 9) {
+			err = fmt.Errorf("the settings are %v; expected target 4 and spare 9", settings)
+		}
+		return err
+	})
+}
