@@ -91,11 +91,12 @@ func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles 
 // runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
 // limit, does not keep the others from being copied.
 func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
+	var skipped seqset.Set
 	if job.destination.PeerID != 0 {
 		l.adoptSourceMarks(ctx, job)
+		skipped, firstFailure = l.adoptOverwrittenMarks(ctx, job)
 		defer l.recordRefusals(ctx, job)
 	}
-	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
 		volume := l.getVolume(job.volumeID)
 		remaining := job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
