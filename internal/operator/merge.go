@@ -70,7 +70,7 @@ func (r *recovery) planMerge(ctx context.Context, volumeID uint64, found claim, 
 func (r *recovery) excludeDisputedClaims(ctx context.Context, volumeID uint64, claims []claim, listed *evidence, undecided seqset.Set, report *RecoveryReport) []claim {
 	return slices.DeleteFunc(claims, func(c claim) bool {
 		peerIDs, requiredCount := listed.listEarlierCopyPeers(c, undecided), min(len(listed.witnesses[c])+1, wire.AcknowledgementGroups)
-		isDisputed := len(peerIDs) >= requiredCount && r.countIntactCopies(ctx, volumeID, c.makeEntry(), peerIDs) >= requiredCount
+		isDisputed := len(peerIDs) >= requiredCount && r.countUndamagedCopies(ctx, volumeID, c.makeEntry(), peerIDs) >= requiredCount
 		if isDisputed {
 			report.DuplicateFiles++
 		}
@@ -78,11 +78,21 @@ func (r *recovery) excludeDisputedClaims(ctx context.Context, volumeID uint64, c
 	})
 }
 
-// countIntactCopies reads a file back from each online peer of peerIDs, until wire.AcknowledgementGroups have passed.
-func (r *recovery) countIntactCopies(ctx context.Context, volumeID uint64, file *wire.FileEntry, peerIDs []uint64) (count int) {
+// countIntactCopies counts the copies that a gateway reads back.
+func (r *recovery) countIntactCopies(ctx context.Context, volumeID uint64, file *wire.FileEntry, peerIDs []uint64) int {
+	return r.countCopies(ctx, volumeID, file, peerIDs, func(response *wire.CopyFilesResponse) bool { return len(response.GetGenerations()) > 0 })
+}
+
+// countUndamagedCopies includes a copy whose read failed for another reason, such as a gateway's restart.
+func (r *recovery) countUndamagedCopies(ctx context.Context, volumeID uint64, file *wire.FileEntry, peerIDs []uint64) int {
+	return r.countCopies(ctx, volumeID, file, peerIDs, func(response *wire.CopyFilesResponse) bool { return len(response.GetDamagedGenerations()) == 0 })
+}
+
+// countCopies reads a file back from each online peer of peerIDs, until isCounted has accepted wire.AcknowledgementGroups results.
+func (r *recovery) countCopies(ctx context.Context, volumeID uint64, file *wire.FileEntry, peerIDs []uint64, isCounted func(*wire.CopyFilesResponse) bool) (count int) {
 	for _, peerID := range peerIDs {
 		request := &wire.CopyFilesRequest{VolumeId: volumeID, Files: []*wire.FileEntry{file}, SourcePeerIds: []uint64{peerID}}
-		if count < wire.AcknowledgementGroups && len(r.readFiles(ctx, request, file.GetSealedSize()).GetGenerations()) > 0 {
+		if count < wire.AcknowledgementGroups && isCounted(r.readFiles(ctx, request, file.GetSealedSize())) {
 			count++
 		}
 	}
