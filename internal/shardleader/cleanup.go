@@ -252,7 +252,12 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 	if err := l.adoptPeerMarks(ctx, key, evicted); err != nil {
 		return err
 	}
+	earlierMarks, err := l.listEarlierMarks(ctx, key, evicted)
+	if err != nil {
+		return err
+	}
 	verdict, err := l.guardRemoval(ctx, key, evicted)
+	verdict.needed = verdict.needed.Union(seqset.Of(slices.Collect(maps.Keys(earlierMarks))...))
 	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
 		err = l.sendRemoval(ctx, volume, holder, permitted, &verdict)
 		l.maintenance.evidence.noteOrderResult(key, err)

@@ -1,7 +1,7 @@
 package shardleader
 
-// A peer has one copy of a file in a volume, so a job can overwrite a marked copy of an earlier generation. After a
-// rollback, that acknowledgement may have followed the delete of the generation that the job writes.
+// A peer has one copy of a file in a volume, so writing or evicting a generation removes a marked copy of an earlier one.
+// After a rollback, that acknowledgement may have followed the later generation's delete.
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 // adoptOverwrittenMarks gives a job's files the marks of the copies that it would overwrite. It returns the files that
 // the job must skip. It verifies each file first, because a marked generation without a copy would block the earlier one's recovery.
 func (l *Leader) adoptOverwrittenMarks(ctx context.Context, job *copyJob) (skipped seqset.Set, err error) {
-	marks, err := l.listOverwrittenMarks(ctx, job)
+	marks, err := l.listEarlierMarks(ctx, holderKey{job.volumeID, job.destination.PeerID}, job.files)
 	if err != nil {
 		l.Logger.Debug("the marks of a destination were not listed", "error", err)
 	}
@@ -40,14 +40,13 @@ func (l *Leader) adoptOverwrittenMarks(ctx context.Context, job *copyJob) (skipp
 	return files.Subtract(verification.copied), err
 }
 
-// listOverwrittenMarks returns, by the generation that a job writes, the acknowledgement of its destination's earlier copy.
-func (l *Leader) listOverwrittenMarks(ctx context.Context, job *copyJob) (map[uint64]*wire.MarkSummary, error) {
-	meta, volume, key := l.Shard.GetMeta(), l.getVolume(job.volumeID), holderKey{job.volumeID, job.destination.PeerID}
-	files := job.files.Intersect(volume.Inherited)
-	if files.IsEmpty() || meta.CatalogVersion < wire.CatalogVersion3 {
+// listEarlierMarks returns, by generation, those of files whose record lacks the acknowledgement of a peer's earlier copy.
+func (l *Leader) listEarlierMarks(ctx context.Context, key holderKey, files seqset.Set) (map[uint64]*wire.MarkSummary, error) {
+	meta, volume := l.Shard.GetMeta(), l.getVolume(key.volumeID)
+	if files = files.Intersect(volume.Inherited); files.IsEmpty() || meta.CatalogVersion < wire.CatalogVersion3 {
 		return nil, nil
 	}
-	// Most destinations have no mark of a generation that is not live, which a listing of the marks alone shows.
+	// Most peers have no mark of a generation that is not live, which a listing of the marks alone shows.
 	listingCtx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	listed, err := l.listPeerMarks(listingCtx, key, seqset.Range(1, seqset.MaxValue).Subtract(volume.Live))

@@ -82,6 +82,36 @@ func TestAcknowledgementOutlastsCompletionOfLaterGeneration(t *testing.T) {
 	c.waitUntilReadable(history.file)
 }
 
+// In the second backup, a repair has evicted the later generation's slots on the holders of the first one.
+func TestEvictionOfLaterGenerationKeepsMarkedCopies(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Spare, options.Settings.Floor = localcluster.GeneratePeers(8), 3, 3
+	})
+	peers := c.ListNodes(localcluster.RolePeer)
+	withFirst, withSecond, destinations := peers[:3], peers[3:6], peers[6:]
+	c.ApplyToNodes(c.KillNode, destinations...)
+	c.waitForRunningPeers()
+	file, _ := c.uploadToAll(clustertest.MakeContent(1000))
+	backupPath := c.takeBackup()
+	c.ApplyToNodes(c.StartNode, destinations...)
+	c.ApplyToNodes(c.KillNode, withFirst...)
+	c.waitForRunningPeers()
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, len(withFirst))
+	c.Upload(file.Content)
+	c.ApplyToNodes(c.KillNode, withSecond[1:]...)
+	c.WaitForDiskCopies(file, len(peers))
+	secondBackupPath := c.takeBackup()
+	c.ApplyToNodes(c.KillNode, withSecond[0], destinations[0], destinations[1])
+	c.restoreBackup(backupPath, withFirst...)
+	c.Upload(file.Content)
+	c.restoreBackup(secondBackupPath)
+	report := c.runRecoverWithAnyExitCode()
+	if copies := c.ListDiskCopies(file); len(copies) != len(peers) {
+		t.Fatalf("recover reported %+v, and the copies are on %v; expected %v to keep theirs", report, copies, withFirst)
+	}
+}
+
 // This evidence equals that of a delete and a second upload under an earlier release, which three holders missed.
 func TestRecoverRecordsSecondUploadThatThreeHoldersMissed(t *testing.T) {
 	c := startCluster(t, nil)
