@@ -70,7 +70,7 @@ All 39 planted bugs were caught, and no script broke a rule without its overlay.
 
 ### Four seeds of `make check`
 
-Seeds 15 to 18 then ran with its flags, loop disks and read errors, at a load average of up to 355. They sent 2.3 million requests, and **three failed**. No full `make check` has run since.
+Seeds 15 to 18 then ran with its flags, loop disks and read errors, at a load average of up to 355. They sent 2.3 million requests, and **three failed**. A [later full run](bug-weakened-tests.md#a-full-make-check) had neither loop disks nor read errors.
 
 | Seed | Violations | What the history and the logs show |
 | --- | --- | --- |

@@ -31,7 +31,7 @@ peer could not read, although three groups remained; that is now a counted exemp
 | A listing could omit a forgotten name before `recover`. | Strict. Only `TestRules` shows that it fails. |
 | An unsynced copy passed as a dropped one. | Strict in local runs, which sample each disk just before and after its power loss. Samplers on other machines cannot, so the exemption stays there. |
 | Features that the checker omits | A rollback with old gateway disks is added, and every rule but `name-decided` has a planted bug. Conditional requests, delimiters, lying peers, public reads, a restore without a backup, new addresses, mixed versions and torn sectors still have only their own tests. |
-| No full `make check` since the changes to slots, rollbacks and reads | Still none, and none on separate machines: the one machine was shared. The campaigns below are smaller. |
+| No full `make check` since the changes to slots, rollbacks and reads | [One ran](#a-full-make-check), and found a bug. None ran on separate machines. |
 | `InventoryIgnoresLosses` escaped. | Caught. The first audit reads nothing, and the script loses more copies than the leader's audits can find. |
 | Any listed copy could be missing from a disk that ever had bit rot. | Narrowed to a copy that vanished during the rot, or that no sample had. |
 | `floor` ended at a file's second upload. | It now ends only when a second generation is possible. |
@@ -65,3 +65,10 @@ All ran at 400 reads and 60 writes a second, on 32 shared cores at a load averag
 Overload of the machine is the likely cause of the violations outside the second row: those of 4000 and 4001 came with a lower throughput. [A later entry](bug-checker-exemptions.md#the-unexplained-runs) has the causes.
 
 At `0f48d54`, all 39 planted bugs were caught, no script broke a rule without its overlay, and `make check-upgrade` passed from `e21b538` and from `ba8cc53`.
+
+## A full `make check`
+
+At `f1d504f`, seeds 1 to 21 sent 47,805,521 requests in 36 minutes, three at a time on 32 shared cores, without loop disks or read errors. Twenty seeds had no violation.
+Seed 3 had one of `delete-visible`, which was [a bug of the product](bug-late-attempt-intent.md). The checker was not changed.
+
+With the fix, seed 3 alone had no violation in 4,367,292 requests. A seed does not fix the timing, so the evidence for the fix is its deterministic tests. No full run includes it.
