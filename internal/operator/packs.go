@@ -39,8 +39,10 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 		if r.hasPeerFailed(peerID) {
 			continue
 		}
-		if claims, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID); err == nil {
-			result.addListing(peerID, claims)
+		if claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID); err == nil {
+			if result.addListing(peerID, claims); isIncomplete {
+				r.keepPeerAwaited(peerID, "volume", fmt.Sprintf("%016x", volumeID))
+			}
 		} else {
 			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
 		}
@@ -51,13 +53,14 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 
 // listClaims bounds a listing, except for the MACs of the peer's own files and a mark for each. Content that is deleted
 // and uploaded again can leave any number of those in one volume, and a peer cannot invent them.
-func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID uint64) (claims []claim, err error) {
+func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID uint64) (claims []claim, isIncomplete bool, err error) {
 	request, fileIDs := &wire.ListFilesRequest{VolumeId: volumeID}, map[[8]byte]crypt.FileID{}
 	for remainingCount := maxListedFiles; remainingCount >= 0; {
 		page, err := wire.ListFiles.Call(ctx, peer, request)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		isIncomplete = isIncomplete || page.IsIncomplete
 		for index, entry := range slices.Concat(page.Files, page.RemovedFiles) {
 			c := claim{generation: entry.Generation}
 			if c.fileID, err = crypt.ParseFileID(entry.FileId); err == nil && index < len(page.Files) {
@@ -65,7 +68,7 @@ func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID 
 				_, err = crypt.ComputePlainSize(c.sealedSize)
 			}
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			// MACs follow the files, in ascending order, so a repeated one adds nothing.
 			if mac, isMAC := wire.DecodeTombstoneMAC(c.fileID, c.generation); !isMAC {
@@ -77,11 +80,11 @@ func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID 
 		}
 		entryCount := len(page.Files) + len(page.RemovedFiles)
 		if !page.More && entryCount <= remainingCount {
-			return claims, nil
+			return claims, isIncomplete, nil
 		}
 		remainingCount -= max(entryCount, minPageFiles)
 	}
-	return nil, fmt.Errorf("the listing exceeds %d entries besides those of valid MACs", maxListedFiles)
+	return nil, false, fmt.Errorf("the listing exceeds %d entries besides those of valid MACs", maxListedFiles)
 }
 
 // verifyClaims returns, in their order, the candidates that a gateway reads and decrypts in full. The key of a file

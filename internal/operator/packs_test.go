@@ -35,13 +35,13 @@ func TestListingLimitExcludesOnlyValidMACs(t *testing.T) {
 	}
 	tombstones := wire.AppendTombstoneMACs(key, volumeID, deleted)[deleteCount-1:]
 	slices.SortFunc(tombstones, func(left, right *wire.FileEntry) int { return cmp.Compare(left.Generation, right.Generation) })
-	if claims, err := listClaims(t.Context(), newListingPeer(tombstones, false), key, volumeID); err != nil || len(claims) != len(tombstones) {
+	if claims, _, err := listClaims(t.Context(), newListingPeer(tombstones, false), key, volumeID); err != nil || len(claims) != len(tombstones) {
 		t.Errorf("listClaims returned %d claims and %v; expected %d", len(claims), err, len(tombstones))
 	}
-	if _, err := listClaims(t.Context(), newListingPeer(tombstones, false), &crypt.Key{2}, volumeID); err == nil {
+	if _, _, err := listClaims(t.Context(), newListingPeer(tombstones, false), &crypt.Key{2}, volumeID); err == nil {
 		t.Error("listClaims accepted more than maxListedFiles invalid MACs")
 	}
-	if _, err := listClaims(t.Context(), newListingPeer(tombstones, true), key, volumeID); err == nil {
+	if _, _, err := listClaims(t.Context(), newListingPeer(tombstones, true), key, volumeID); err == nil {
 		t.Error("listClaims accepted a listing that repeats its first page")
 	}
 }

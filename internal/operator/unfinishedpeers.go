@@ -6,8 +6,10 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -25,15 +27,27 @@ func (r *recovery) verifyUnknownFiles(ctx context.Context, volumeID uint64, list
 				continue
 			}
 			request := &wire.CopyFilesRequest{VolumeId: volumeID, Files: []*wire.FileEntry{c.makeEntry()}, SourcePeerIds: []uint64{peerID}}
-			if damaged := r.readFiles(ctx, request, c.sealedSize).GetDamagedGenerations(); !seqset.Set(damaged).Contains(c.generation) {
-				r.logger.Warn("peer stays awaited, because its copy was not read", "peer", fmt.Sprintf("%016x", peerID), "file_id", c.fileID.String())
-				r.mutex.Lock()
-				r.unfinishedPeerIDs[peerID] = true
-				r.mutex.Unlock()
+			damaged := seqset.Set(r.readFiles(ctx, request, c.sealedSize).GetDamagedGenerations())
+			if !damaged.Contains(c.generation) || r.mayHaveReadError(ctx, peerID, volumeID) {
+				r.keepPeerAwaited(peerID, "file_id", c.fileID.String())
 			}
 		}
 	}
 	return verified
+}
+
+// mayHaveReadError follows a read that found damage, because a peer gives the same answer for a copy that stays unreadable.
+func (r *recovery) mayHaveReadError(ctx context.Context, peerID, volumeID uint64) bool {
+	page, err := wire.ListFiles.Call(ctx, r.getPeer(peerID), &wire.ListFilesRequest{VolumeId: volumeID, AfterGeneration: math.MaxUint64})
+	return page.GetIsIncomplete() || err != nil && link.GetCode(err) == link.CodeUnavailable
+}
+
+// keepPeerAwaited logs key and value, which identify the copy.
+func (r *recovery) keepPeerAwaited(peerID uint64, key, value string) {
+	r.logger.Warn("peer stays awaited, because its copy was not read", "peer", fmt.Sprintf("%016x", peerID), key, value)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unfinishedPeerIDs[peerID] = true
 }
 
 func (r *recovery) isPeerUnfinished(peerID uint64) bool {

@@ -101,7 +101,7 @@ func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
 	return volumes
 }
 
-// HasUnavailablePack reports whether ListInventory may omit copies of a shard.
+// HasUnavailablePack reports whether ListInventory may omit copies of a shard, because a pack or a copy in it is unreadable.
 func (s *Store) HasUnavailablePack(shard uint32) bool {
 	return slices.ContainsFunc(s.listRegisteredPacks(), func(p *pack) bool {
 		if wire.GetVolumeShard(p.volumeID) != shard {
@@ -109,7 +109,7 @@ func (s *Store) HasUnavailablePack(shard uint32) bool {
 		}
 		_ = p.loadOnce() // The pack remembers its failure.
 		_, failure := p.checkFile()
-		return failure != nil
+		return failure != nil || p.hasReadErrors()
 	})
 }
 
@@ -173,6 +173,7 @@ func (s *Store) ListFiles(request *wire.ListFilesRequest) (*wire.ListFilesRespon
 	}
 	p.mu.Lock()
 	entries, err := slices.Clone(p.entries), p.failure
+	response.IsIncomplete = len(p.readErrors) > 0
 	p.mu.Unlock()
 	if err != nil {
 		return nil, err

@@ -1209,7 +1209,7 @@ type InventoryResponse struct {
 	Volumes []*VolumeInventory     `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The shard's volumes that have damaged copies. Their generations are those copies.
 	DamagedVolumes []*VolumeInventory `protobuf:"bytes,2,rep,name=damaged_volumes,json=damagedVolumes,proto3" json:"damaged_volumes,omitempty"`
-	// True if a pack of the shard is unavailable, and may have further copies.
+	// True if a pack of the shard is unavailable or repeats a failed read, and may have further copies.
 	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1390,10 +1390,12 @@ func (x *ListFilesRequest) GetIncludesDamaged() bool {
 }
 
 type ListFilesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*FileEntry           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	RemovedFiles  []*FileEntry           `protobuf:"bytes,2,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Files        []*FileEntry           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	RemovedFiles []*FileEntry           `protobuf:"bytes,2,rep,name=removed_files,json=removedFiles,proto3" json:"removed_files,omitempty"`
+	More         bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// True while the peer repeats a failed read in this volume, so that an intact copy may be omitted.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1447,13 @@ func (x *ListFilesResponse) GetRemovedFiles() []*FileEntry {
 func (x *ListFilesResponse) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *ListFilesResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -1829,11 +1838,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x10ListFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12)\n" +
-	"\x10includes_damaged\x18\x03 \x01(\bR\x0fincludesDamaged\"\x96\x01\n" +
+	"\x10includes_damaged\x18\x03 \x01(\bR\x0fincludesDamaged\"\xbb\x01\n" +
 	"\x11ListFilesResponse\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12=\n" +
 	"\rremoved_files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\fremovedFiles\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"*\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"*\n" +
 	"\rLocateRequest\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\fR\afileIds\"B\n" +
 	"\x0eLocateResponse\x120\n" +

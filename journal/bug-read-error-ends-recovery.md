@@ -1,0 +1,15 @@
+# A passing read error made a forgotten file answer 404
+
+**Found by** a model tester of the operator's tools. The only holder's reads failed with `EIO` for a few seconds. The second `recover` exited with 0, and the file answered 404 although its copy was intact.
+
+**Cause.** The peer marks a copy as damaged at the first repetition of a failed read. Its listing and inventory then omit the copy, so `recover` and the leader took the peer for inventoried.
+
+**Fix.** While a pack repeats a failed read, its listing and the inventory are marked as incomplete, and the peer stays awaited. `recover` also asks after a read that found damage, because the mark can follow the listing. A lying peer gains nothing: it could already stay awaited by not answering.
+
+**Rejected.** Awaiting every peer with a damaged, unrecorded copy. One upload that a power loss truncated would keep the recovery open for good.
+
+**Tests.** `TestForgottenFileWithReadErrorIsNotAbsent`, `TestListingsAreIncompleteWhileFailedReadIsRepeated`.
+
+**Cost.** A bad sector keeps its peer awaited for about 45 minutes.
+
+**Still open.** A pack does not store why a copy is marked. After the last repetition, or the peer's restart, the copy counts as damaged until a scrub verifies it, and the recovery can end meanwhile. Storing the cause needs a new record kind, and an unbounded wait would let one bad sector keep the recovery open. `TestReadErrorOutlastsRestart` shows it. A peer of an earlier release sets no mark.
