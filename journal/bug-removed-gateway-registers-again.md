@@ -7,10 +7,11 @@ A partition from some coordinators does not suffice, because the others forward 
 
 **Cause.** A gateway refuses reads without the catalog only while its directory lacks it. It registers again by itself, which needs no shard, so it still lacked the tombstones.
 
-**Fix.** Before it registers again, it marks its tombstones as incomplete, on disk, as for a damaged file. Each shard's files then get 503 without the catalog until its leader has supplied them.
+**Fix.** Before each registration, it marks its tombstones as incomplete, on disk, as for a damaged file. Each shard's files then get 503 without the catalog until its leader has supplied them.
 
-**Tests.** `TestRemovedGatewayThatRegistersAgainServesNoDeletedFile` in `internal/e2e/revocations`, `TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters` and `TestInvalidatedTombstonesEndReadsUntilShardIsLoaded`.
+The first fix covered only a gateway that had seen itself registered. A second model tester brought one back with an empty disk, at another address, and through the merge of a lost directory, which now omits its sender.
+Only that tester's script shows the last two.
 
-**Cost.** Such a gateway, or one that a restore dropped, serves nothing of a shard that has had no leader since.
+**Tests.** `TestEmptyGatewayThatRegistersServesNoDeletedFile`, `TestRemovedGatewayThatRegistersAgainServesNoDeletedFile` in `internal/e2e/revocations`, `TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters` and `TestInvalidatedTombstonesEndReadsUntilShardIsLoaded`.
 
-**What remains.** A gateway with an empty disk registers without this mark. That is the known issue of an unregistered gateway that starts without the catalog.
+**Cost.** A new or removed gateway, or one that a rollback dropped, serves nothing of a shard that has had no leader since.

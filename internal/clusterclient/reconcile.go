@@ -2,6 +2,7 @@ package clusterclient
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,7 +24,10 @@ func (c *Client) readReconciledDirectory(own *wire.Directory) (*wire.Directory, 
 		return current, nil
 	}
 	c.options.Logger.Warn("the root group went back in time; sending it this server's revocations", "version", current.Version, "own_version", own.Version)
-	return UpdateDirectory(ctx, leader, &wire.UpdateDirectoryRequest{MergeDirectory: own})
+	// A gateway registers itself only after it has invalidated its tombstones.
+	lost := proto.CloneOf(own)
+	lost.GatewayAddresses = slices.DeleteFunc(lost.GatewayAddresses, func(address string) bool { return address == c.options.GatewayAddress })
+	return UpdateDirectory(ctx, leader, &wire.UpdateDirectoryRequest{MergeDirectory: lost})
 }
 
 // reconcileDirectory follows a coordinator's report of a directory other than the client's. That replica may merely lag.

@@ -13,8 +13,19 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// The root group's voters are the first three coordinators, and the shard's the last three.
 func TestRemovedGatewayThatRegistersAgainServesNoDeletedFile(t *testing.T) {
+	testRegistrationAfterDelete(t, func(c *clustertest.Cluster, gateway string) { c.ApplyToNodes(c.ResumeNode, gateway) })
+}
+
+func TestEmptyGatewayThatRegistersServesNoDeletedFile(t *testing.T) {
+	testRegistrationAfterDelete(t, func(c *clustertest.Cluster, gateway string) {
+		c.ApplyToNodes(c.WipeNode, gateway)
+		c.ApplyToNodes(c.StartNode, gateway)
+	})
+}
+
+// The root group's voters are the first three coordinators, and the shard's the last three.
+func testRegistrationAfterDelete(t *testing.T, resumeGateway func(c *clustertest.Cluster, gateway string)) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.CoordinatorCount, options.GatewayCount, options.Peers = 4, 2, localcluster.GeneratePeers(3)
 		options.Settings.ShardCount, options.Settings.ReplicaCount = 1, 3
@@ -41,7 +52,7 @@ func TestRemovedGatewayThatRegistersAgainServesNoDeletedFile(t *testing.T) {
 		}
 		return nil
 	})
-	c.ApplyToNodes(c.ResumeNode, gateways[1])
+	resumeGateway(c, gateways[1])
 	c.WaitUntil(func() error {
 		directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
 		if err == nil && len(directory.GatewayAddresses) != 2 {
