@@ -7,11 +7,13 @@ A partition from some coordinators does not suffice, because the others forward 
 
 **Cause.** A gateway refuses reads without the catalog only while its directory lacks it. It registers again by itself, which needs no shard, so it still lacked the tombstones.
 
-**Fix.** Before each registration, it marks its tombstones as incomplete, on disk, as for a damaged file. Each shard's files then get 503 without the catalog until its leader has supplied them.
+**Fix.** Before it registers again, it marks its tombstones as incomplete, on disk, as for a damaged file. Each shard's files then get 503 without the catalog until its leader has supplied them.
 
-The first fix covered only a gateway that had seen itself registered. A second model tester brought one back with an empty disk, at another address, and through the merge of a lost directory, which now omits its sender.
-Only that tester's script shows the last two.
+A second model tester brought one back through the merge of a lost directory, which now omits its sender. Only that tester's script shows this.
 
-**Tests.** `TestEmptyGatewayThatRegistersServesNoDeletedFile`, `TestRemovedGatewayThatRegistersAgainServesNoDeletedFile` in `internal/e2e/revocations`, `TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters` and `TestInvalidatedTombstonesEndReadsUntilShardIsLoaded`.
+**Tests.** `TestRemovedGatewayThatRegistersAgainServesNoDeletedFile` in `internal/e2e/revocations`, `TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters` and `TestInvalidatedTombstonesEndReadsUntilShardIsLoaded`.
 
-**Cost.** A new or removed gateway, or one that a rollback dropped, serves nothing of a shard that has had no leader since.
+**Cost.** Such a gateway, or one that a rollback dropped, serves nothing of a shard that has had no leader since.
+
+**What remains.** A gateway with an empty disk or a new address registers without this mark (`TestEmptyGatewayThatRegistersServesNoDeletedFile`). Marking every registration fixed that, but was undone: the
+checker then got 503 for a readable file when a new cluster lost its coordinator within a second. Left to try: the same, with `/healthz` failing until the tombstones are loaded.

@@ -12,6 +12,8 @@ three such failures of the volume, so a repair ends even if every peer is slow.
 
 **Failed attempt.** With one abandonment per volume, one of six files still had one copy after 210 s on real processes. By the code, a volume that waits for its turn can choose the same peer again.
 
+Summing the destination's jobs since their own starts let an older one hide a slow peer, as a model tester showed. Only the bytes of the 30 s count (`TestOlderJobDoesNotHideSlowDestination`).
+
 **Option that lost.** A second repair beside each that lasts a minute. The source is usually the limit, and sharing it would double the time for which the file has one copy.
 
 **Tests.** `TestRepairToSlowDownlinkDoesNotBlockAnother`, `TestRepairEndsIfEveryDestinationIsSlow`, `TestOnlySlowDestinationIsAbandoned`.

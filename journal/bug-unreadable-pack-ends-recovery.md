@@ -6,6 +6,8 @@
 
 **Fix.** It lists the volume, whose listing then fails, and marks its inventory as incomplete. It stays awaited.
 
-**Test.** `TestForgottenFileInUnreadablePackIsNotAbsent`.
+A second model tester showed that this failure made `recover` skip the peer's other volumes. A quick one no longer does.
+
+**Tests.** `TestForgottenFileInUnreadablePackIsNotAbsent` and `TestQuickListingFailureSkipsNoOtherVolume`.
 
 **Cost.** A pack that stays unreadable keeps absent hashes at 503 until its volunteer deletes it, or the peer is revoked. A peer of an earlier release still omits the volume.

@@ -19,7 +19,7 @@ const (
 
 // abandonSlowDestination ends the job if its destination is slow. It decides once, so it discards at most slowDestinationBytes.
 func (j *copyJob) abandonSlowDestination(ctx context.Context) {
-	start, excusedSampleCount := time.Now(), 0
+	start, excusedSampleCount, initialBytes := time.Now(), 0, j.listDestinationBytes()
 	for range slowDestinationSampleCount {
 		if !syncutil.Sleep(ctx, slowDestinationSampleInterval) {
 			return
@@ -28,7 +28,10 @@ func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 			excusedSampleCount++
 		}
 	}
-	transferredBytes := j.sumDestinationBytes()
+	var transferredBytes int64
+	for job, byteCount := range j.listDestinationBytes() {
+		transferredBytes += byteCount - initialBytes[job]
+	}
 	if transferredBytes >= slowDestinationBytes || excusedSampleCount > slowDestinationSampleCount/4 {
 		return
 	}
@@ -49,12 +52,13 @@ func (j *copyJob) sharesUplink() bool {
 	return false
 }
 
-// sumDestinationBytes returns what the running jobs with this job's destination have read.
-func (j *copyJob) sumDestinationBytes() (byteCount int64) {
+// listDestinationBytes returns what each running job with this job's destination has read since its start.
+func (j *copyJob) listDestinationBytes() map[*copyJob]int64 {
+	byteCounts := map[*copyJob]int64{}
 	for job, peerID := range j.gateway.copyDestinations.Range {
 		if peerID == j.request.DestinationPeerId {
-			byteCount += job.(*copyJob).transferredBytes.Load()
+			byteCounts[job.(*copyJob)] = job.(*copyJob).transferredBytes.Load()
 		}
 	}
-	return byteCount
+	return byteCounts
 }

@@ -116,3 +116,24 @@ func TestDestinationOfSeveralJobsIsJudgedByTheirSum(t *testing.T) {
 		})
 	}
 }
+
+func TestOlderJobDoesNotHideSlowDestination(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.peers[1].downlink.Store(wire.PartSize / 8)
+		copyFile := func(file *wire.FileEntry, mayAbandon bool) *wire.CopyFilesResponse {
+			response, _ := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+				VolumeId: mockVolumeID, Files: []*wire.FileEntry{file}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, AbandonsSlowDestination: mayAbandon,
+			})
+			return response
+		}
+		older, later := c.addFile(1, 20*partBytes, 1), c.addFile(2, 10*partBytes, 1)
+		var requests sync.WaitGroup
+		requests.Go(func() { copyFile(older.entry, false) })
+		time.Sleep(70 * time.Second) // The clock is virtual.
+		if response := copyFile(later.entry, true); !response.GetIsDestinationFull() {
+			t.Errorf("the later job returned %v; expected its abandonment", response)
+		}
+		requests.Wait()
+		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
+	})
+}

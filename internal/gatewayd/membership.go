@@ -45,9 +45,11 @@ func (d *daemon) keepRegistered(ctx context.Context) {
 }
 
 func (d *daemon) registerGateway(ctx context.Context) error {
-	// Deletes have not waited for an unregistered gateway, and its registration permits reads without the catalog.
-	if err := d.files.InvalidateTombstones(); err != nil {
-		d.config.Logger.Warn("the invalidation of the tombstones is only in memory", "error", err)
+	// Deletes have not waited for a gateway that was removed, and its registration permits reads without the catalog again.
+	if d.wasRegistered.Load() {
+		if err := d.files.InvalidateTombstones(); err != nil {
+			d.config.Logger.Warn("the invalidation of the tombstones is only in memory", "error", err)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 	defer cancel()

@@ -39,11 +39,17 @@ func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *eviden
 		if r.hasPeerFailed(peerID) {
 			continue
 		}
-		if claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID); err == nil {
+		start := time.Now()
+		claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID)
+		switch {
+		case err == nil:
 			if result.addListing(peerID, claims); isIncomplete {
 				r.keepPeerAwaited(peerID, "volume", fmt.Sprintf("%016x", volumeID))
 			}
-		} else {
+		case link.GetCode(err) == link.CodeUnavailable && time.Since(start) < r.timeout/2:
+			// One unavailable pack says nothing about the peer's others, and this failure has cost no timeout.
+			r.recordVolumeFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
+		default:
 			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
 		}
 	}

@@ -92,6 +92,8 @@ type recovery struct {
 	// peersByVolume has the peers with a copy or a tombstone in each volume.
 	peersByVolume map[uint64][]uint64
 	failedPeerIDs map[uint64]bool
+	// skippedPeerIDs are those of failedPeerIDs that are not asked for further volumes.
+	skippedPeerIDs map[uint64]bool
 	// unfinishedPeerIDs did not answer a listing, or the read of a file that the catalog lacks.
 	unfinishedPeerIDs map[uint64]bool
 	// reports has the latest counts of each volume.
@@ -114,7 +116,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	r := &recovery{
 		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),
 		peersByVolume: map[uint64][]uint64{}, failedPeerIDs: map[uint64]bool{}, reports: map[uint64]RecoveryReport{},
-		keptFiles: map[crypt.FileID]RecoveredFile{}, unfinishedPeerIDs: map[uint64]bool{},
+		keptFiles: map[crypt.FileID]RecoveredFile{}, unfinishedPeerIDs: map[uint64]bool{}, skippedPeerIDs: map[uint64]bool{},
 	}
 	defer r.view.Close()
 	for pass := 1; ; pass++ {
@@ -125,6 +127,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		s.logger.Info("starting again", "reason", err)
 		clear(r.peersByVolume)
 		clear(r.failedPeerIDs)
+		clear(r.skippedPeerIDs)
 		clear(r.unfinishedPeerIDs)
 	}
 }
@@ -225,10 +228,17 @@ func (r *recovery) getPeer(peerID uint64) link.Caller {
 func (r *recovery) hasPeerFailed(peerID uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.failedPeerIDs[peerID]
+	return r.skippedPeerIDs[peerID]
 }
 
 func (r *recovery) recordPeerFailure(peerID uint64, err error) {
+	r.recordVolumeFailure(peerID, err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.skippedPeerIDs[peerID] = true
+}
+
+func (r *recovery) recordVolumeFailure(peerID uint64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.failedPeerIDs[peerID] {
