@@ -9,3 +9,6 @@
 **Test.** `TestMarkedCopyStaysBesideIntactOnes`.
 
 **Cost.** A copy that is really damaged keeps its space until then. Before catalog version 3, a peer's own finding is not recorded, so the old behaviour lasts until the upgrade ends.
+
+**Open.** `make check-planted-bugs` fails, because the checker no longer reports the planted bug `ReadErrorIsDamage`. It excuses that build's evictions as those of "peers that failed to read".
+Also planting the removal of this fix did not change that. Left to do: narrow that exemption to an eviction that a repair needs.
