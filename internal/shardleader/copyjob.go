@@ -113,7 +113,9 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			return err
 		}
 		copiedBefore := job.copied
-		err = l.copyBatch(ctx, job, files)
+		if err = l.copyBatch(ctx, job, files); err != nil && job.destination.PeerID != 0 {
+			l.noteRestoredWrites(job, batch.Subtract(job.copied))
+		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()

@@ -26,6 +26,8 @@ type fileSlot struct {
 	isSuspect, isCorrupt bool
 	// isVerified is set once the job has read the copy back.
 	isVerified bool
+	// isEmptyAfterRollback is set for a slot of listEmptyRestoredSlots.
+	isEmptyAfterRollback bool
 }
 
 // getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
@@ -80,6 +82,8 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
 			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
+
+			isEmptyAfterRollback: splitBy(j.listEmptyRestoredSlots(volume, holder)),
 		})
 	}
 	return files, slots
@@ -121,8 +125,9 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 }
 
 // isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
+// It is also false for a restored slot that is known to be empty.
 func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
-	return j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline()
+	return !slot.isEmptyAfterRollback && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
 }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.

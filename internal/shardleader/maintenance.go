@@ -113,6 +113,8 @@ type maintenance struct {
 	releases                    releaseTable
 	totals                      totals
 	departures                  departureMeter
+	// restoredWrites is used by tasks.
+	restoredWrites restoredWrites
 }
 
 func newMaintenance(leader *Leader) *maintenance {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -58,27 +62,95 @@ func (s *simulation) recoverCopies(file *simulatedFile, holderIDs []uint64) {
 	s.require(err)
 }
 
+// restoreEmptySlots returns a file whose restored holders formerIDs are inventoried without a copy, and then offline.
+// Its copies are on holderIDs, which are offline too.
+func (s *simulation) restoreEmptySlots() (file *simulatedFile, formerIDs, holderIDs []uint64) {
+	file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
+	s.rollBackShard(backup, holderIDs)
+	time.Sleep(policyHour) // The clock is virtual.
+	if recorded := s.listRecordedCopies(file); len(recorded) != 0 {
+		s.t.Fatalf("the catalog lists copies on %v; expected the inventories to show none", recorded)
+	}
+	s.setOnline(false, formerIDs...)
+	return file, formerIDs, holderIDs
+}
+
 func TestEmptyRestoredSlotsJustifyNoEviction(t *testing.T) {
-	var symptom error
 	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
-		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
-		s.rollBackShard(backup, holderIDs)
-		time.Sleep(policyHour) // The clock is virtual.
-		if recorded := s.listRecordedCopies(file); len(recorded) != 0 {
-			s.t.Fatalf("the catalog lists copies on %v; expected the inventories to show none", recorded)
+		file, formerIDs, holderIDs := s.restoreEmptySlots()
+		requireCopies := func(event string) {
+			time.Sleep(policyHour) // The clock is virtual.
+			if copies := s.listDiskCopies(file); !slices.Equal(copies, holderIDs) {
+				s.t.Fatalf("after %s, the peers %v have copies; expected %v", event, copies, holderIDs)
+			}
 		}
-		s.setOnline(false, formerIDs...)
 		s.setOnline(true, holderIDs...)
 		s.recoverCopies(file, holderIDs)
-		time.Sleep(policyHour)
-		switch copies := s.listDiskCopies(file); len(copies) {
-		case 0:
-			s.t.Fatal("the file has no copy")
-		case 1, 2:
-			symptom = fmt.Errorf("only the peers %v have copies; expected 3", copies)
+		requireCopies("the recovery")
+		s.reportPosition("gateway", s.restartUnconfirmed("gateway"))
+		requireCopies("an election")
+		s.setOnline(true, formerIDs...)
+		requireCopies("the former holders' return")
+		if leader := s.leader.Load(); !leader.listExcess(leader.getVolume(file.volumeID)).IsEmpty() {
+			s.t.Fatal("the file has more slots than the copy limit; expected the former holders to lose theirs")
 		}
 	})
-	testutil.ExpectFailure(t, "empty slots of a backup's holders cause the eviction of copies", symptom)
+}
+
+// copyLosingNetwork stops the destination of a transfer while isActive is set, and loses the answer.
+type copyLosingNetwork struct {
+	Network
+	simulation *simulation
+	isActive   *atomic.Bool
+}
+
+func (n copyLosingNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
+	gateway, err := n.Network.RouteToGateway(peerID)
+	if err != nil {
+		return nil, err
+	}
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		response, err := gateway.Call(ctx, request)
+		transfer := &wire.CopyFilesRequest{}
+		if err == nil && proto.Unmarshal(request.Header, transfer) == nil && transfer.DestinationPeerId != 0 && n.isActive.Swap(false) {
+			n.simulation.setOnline(false, transfer.DestinationPeerId)
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d has stopped", transfer.DestinationPeerId)
+		}
+		return response, err
+	}), nil
+}
+
+func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		var isActive atomic.Bool
+		files := s.uploadFiles(40, smallFileSize)
+		file := files[0]
+		holderIDs := s.listDiskCopies(file)
+		expiredID, repairedID := holderIDs[0], holderIDs[1]
+		s.setOnline(false, expiredID)
+		time.Sleep(4 * policyDay) // The clock is virtual.
+		s.requireReadable(3, file)
+		position := s.leader.Load().GetPosition()
+		s.stopLeader()
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network, config.ListGateways = copyLosingNetwork{config.Network, s, &isActive}, func() []string { return []string{"gateway"} }
+		}
+		s.startLeader()
+		position.ChangeCount++
+		s.reportPosition("gateway", position)
+		time.Sleep(policyHour)
+		isActive.Store(true)
+		s.loseFile(true, file, repairedID)
+		s.waitForCondition("a repair loses its answer", policyDay, func() bool { return !isActive.Load() })
+		if copies := s.listDiskCopies(file); len(copies) != 4 || !slices.Contains(copies, repairedID) {
+			s.t.Fatalf("the peers %v have copies; expected 4, including peer %d", copies, repairedID)
+		}
+		s.setOnline(true, expiredID)
+		time.Sleep(policyHour)
+		if copies := s.listDiskCopies(file); len(copies) != 3 {
+			s.t.Fatalf("after the return of peer %d, the peers %v have copies; expected the limit of 3", expiredID, copies)
+		}
+	})
 }
 
 func TestHoldersThatLeftAfterBackupBlockNoRepair(t *testing.T) {
