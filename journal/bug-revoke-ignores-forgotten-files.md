@@ -2,12 +2,10 @@
 
 **Found by** a model tester of the operator's tools.
 
-**Cause.** The check counted only files on record.
+**Cause.** The check counted only files on record. A first fix added unrecorded copies until the recovery had ended. Another model tester found that it ends with the last inventory, although `recover` still reports an unconfirmed file.
 
-**Fix.** Until a recovery has ended, the unrecorded copies of the peer's last inventory count too.
+**Fix.** The unrecorded copies of the peer's last inventory always count. So do the unconfirmed copies that `recover` has recorded, which outlast an election.
 
-**Test.** `TestRevokingOnlyHolderOfForgottenFileNeedsConfirmation`.
+**Tests.** `TestRevokingOnlyHolderOfForgottenFileNeedsConfirmation`, `TestRevokingOnlyHolderOfUnconfirmedFileNeedsConfirmation`, `TestUnconfirmedFileDependsOnHolderThatLeaderHasNotSeen`.
 
-**Cost.** Such a peer needs `--confirm` even if others have those files. One that the leader has yet to inventory is not covered.
-
-**Still open.** A model tester of the operator's tools found that the check ends with the last inventory, although `recover` still reports an unconfirmed file: `CountDependentFiles` adds unrecorded copies only while `MayLackFiles` is set. No fix was tried. Left to try: count them while the shard has unconfirmed files too. `TestRevokingOnlyHolderOfUnconfirmedFileNeedsConfirmation` shows it, and is marked as expected to fail.
+**Cost.** Such a peer needs `--confirm` even if others have those files, or its inventory is false. One that neither `recover` nor the current leader has inventoried is not covered.

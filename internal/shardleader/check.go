@@ -134,14 +134,16 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 		}
 		response.FileCount += held.Subtract(reachableElsewhere).Count()
 	}
-	// No other copy of a forgotten file is on record.
-	if l.Shard.GetMeta().History.GetMayLackFiles() {
-		counts := l.history.countUnrecordedCopies()
+	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover
+	// does, and its records also cover the peers that this leader has not seen.
+	listedCounts := l.history.countUnrecordedCopies()
+	return response, l.Group.View(func(reader pebble.Reader) error {
+		unconfirmedCounts, err := catalog.CountUnconfirmedCopies(reader)
 		for _, peerID := range request.PeerIds {
-			response.FileCount += counts[peerID]
+			response.FileCount += max(listedCounts[peerID], unconfirmedCounts[peerID])
 		}
-	}
-	return response, nil
+		return err
+	})
 }
 
 func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {

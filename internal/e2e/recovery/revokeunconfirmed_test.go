@@ -3,12 +3,10 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestRevokingOnlyHolderOfUnconfirmedFileNeedsConfirmation(t *testing.T) {
@@ -20,13 +18,5 @@ func TestRevokingOnlyHolderOfUnconfirmedFileNeedsConfirmation(t *testing.T) {
 		}
 		return nil
 	})
-	var symptom error
-	switch result := c.RunCommand("revoke", "peer", holder, "--cluster-file", c.Manifest().ClusterFile); result.ExitCode {
-	case cliutil.ExitSuccess:
-		symptom = errors.New("revoke peer succeeded without --confirm")
-	case cliutil.ExitConflict:
-	default:
-		t.Fatalf("revoke peer has exit code %d; expected %d: %s", result.ExitCode, cliutil.ExitConflict, result.Log)
-	}
-	testutil.ExpectFailure(t, "revoke peer ignores unrecorded copies once every peer is inventoried", symptom)
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "revoke", "peer", holder)
 }
