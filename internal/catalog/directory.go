@@ -88,6 +88,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 		}
 		next.Clock = request.Clock
 	}
+	next.AssignRegistrationIDs(t.directory, request.OperationId)
 	return t.replaceDirectory(next)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -116,18 +117,40 @@ func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest)
 // collectConfirmations asks every registered gateway to confirm a delete. It keeps no state, so a repeated delete gets
 // the same guarantee through any gateway and from any leader.
 func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) error {
-	// This gateway's directory may lack a gateway that has just registered. An empty update is a linearizable read.
-	directoryContext, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	directory, err := wire.UpdateDirectory.Call(directoryContext, g.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	directory, err := g.readCurrentDirectory(ctx)
 	if err != nil {
-		return fmt.Errorf("list the registered gateways: %w", err)
+		return err
 	}
 	request := &wire.ConfirmDeleteRequest{FileId: id[:], Tombstones: deleted}
 	for _, tombstone := range deleted {
 		tombstone.Epoch |= directory.Epoch
 	}
-	ctx, cancel = context.WithTimeout(ctx, deleteConfirmationTimeout)
+	for {
+		if err := g.requestAllConfirmations(ctx, directory, request); err != nil {
+			return err
+		}
+		// A gateway that has registered meanwhile may have copied another's tombstones before this one arrived there.
+		current, err := g.readCurrentDirectory(ctx)
+		if err != nil || slices.Equal(current.GatewayAddresses, directory.GatewayAddresses) && maps.Equal(current.RegistrationIds, directory.RegistrationIds) {
+			return err
+		}
+		directory = current
+	}
+}
+
+// readCurrentDirectory is a linearizable read, because this gateway's directory may lack a gateway that has just registered.
+func (g *Gateway) readCurrentDirectory(ctx context.Context) (*wire.Directory, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	directory, err := wire.UpdateDirectory.Call(ctx, g.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("list the registered gateways: %w", err)
+	}
+	return directory, nil
+}
+
+func (g *Gateway) requestAllConfirmations(ctx context.Context, directory *wire.Directory, request *wire.ConfirmDeleteRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteConfirmationTimeout)
 	defer cancel()
 	failures := make([]error, len(directory.GatewayAddresses))
 	var calls sync.WaitGroup

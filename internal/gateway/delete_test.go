@@ -80,6 +80,8 @@ func TestDeletedFileStaysUnreadableAfterRestart(t *testing.T) {
 func TestDeleteIsPendingUntilTombstoneIsStored(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addClaimedFile()
+		testutil.RequireNoError(t, g.tombstones.syncFile())
+		testutil.RequireNoError(t, os.Remove(g.tombstones.path))
 		testutil.RequireNoError(t, os.Mkdir(g.tombstones.path, 0o700))
 		expectDelete(t, g, file, true, ErrDeletePending)
 		testutil.RequireNoError(t, os.Remove(g.tombstones.path))

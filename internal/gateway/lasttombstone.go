@@ -40,16 +40,11 @@ func (g *Gateway) HasTombstone(tombstone *wire.Tombstone) bool {
 }
 
 // hasLostTombstones reports whether the peers show that the disk is old, and neither the shard's leader nor another gateway has made up for that.
-// Only the leader makes up for a damaged file, because nothing else shows which records it lost.
 func (s *shard) hasLostTombstones() bool {
 	g := s.gateway
 	g.tombstones.mutex.RLock()
 	_, isLoaded := g.tombstones.loadReceipts[s.index]
-	isDamaged := g.tombstones.isDamaged
 	g.tombstones.mutex.RUnlock()
-	if !isLoaded && isDamaged {
-		return true
-	}
 	if isLoaded || g.getWitnessedTombstone == nil {
 		return false
 	}

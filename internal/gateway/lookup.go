@@ -219,6 +219,9 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	if !s.hasLease() {
 		g.tombstoneSources.copyMissedTombstones()
 	}
+	if !s.hasLoadMark() {
+		return resolution{}, fmt.Errorf("%w: this gateway has not loaded the tombstones of shard %d", ErrUnavailable, s.index)
+	}
 	if s.hasLostTombstones() {
 		return resolution{}, fmt.Errorf("%w: the peers show that this gateway's disk lacks deletes", ErrUnavailable)
 	}

@@ -207,6 +207,8 @@ type mockCluster struct {
 	getGroup       func(peerID uint64) int32
 	// gateways has the registered gateways, by address.
 	gateways map[string]*mockNode
+	// registrationIDs is replaced, never modified.
+	registrationIDs map[string]uint64
 }
 
 func newMockCluster(peerCount int) *mockCluster {
@@ -290,7 +292,7 @@ func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
 func (c *mockCluster) GetDirectory() *wire.Directory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways))}
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways)), RegistrationIds: c.registrationIDs}
 }
 
 func (c *mockCluster) getGateway(address string) link.Caller {
@@ -528,7 +530,7 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 			t.Error("a response or a transfer buffer was not released")
 		}
 	})
-	for g.countLeases() == 0 && !c.leader.isStopped.Load() {
+	for (g.countLeases() == 0 || slices.ContainsFunc(g.listStartedShards(), (*shard).needsLoad)) && !c.leader.isStopped.Load() {
 		time.Sleep(time.Millisecond)
 	}
 	return g

@@ -1,12 +1,15 @@
 package gateway
 
 import (
-	"errors"
+	"context"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestDeleteBetweenTombstoneLoadAndRegistrationIsNotMissed(t *testing.T) {
@@ -17,50 +20,88 @@ func TestDeleteBetweenTombstoneLoadAndRegistrationIsNotMissed(t *testing.T) {
 		node := c.gateways[g.address]
 		delete(c.gateways, g.address)
 		c.mutex.Unlock()
-		// The removed gateway begins its registration, and loads the tombstones before that commits.
+		// The removed gateway begins its registration, and a new term makes it load the tombstones before that commits.
 		testutil.RequireNoError(t, g.InvalidateTombstones())
+		c.termID.Add(1)
 		time.Sleep(revalidationDelay)
 
 		// The gateway loses the coordinators, and the delete does not await it.
 		c.beginOutage()
 		c.deleteLastName(t, file)
-		if _, err := readRange(t.Context(), g, file, 0, -1); !errors.Is(err, ErrUnavailable) {
-			t.Fatalf("the read before the registration returned %v; expected %v", err, ErrUnavailable)
-		}
+		expectRead(t, g, file, ErrUnavailable)
 
 		c.mutex.Lock()
 		c.gateways[g.address] = node
 		c.mutex.Unlock()
-		var symptom error
-		if _, err := readRange(t.Context(), g, file, 0, -1); err == nil {
-			symptom = errors.New("the gateway served the deleted file")
-		} else if !errors.Is(err, ErrUnavailable) {
-			t.Fatalf("the read after the registration returned %v; expected %v", err, ErrUnavailable)
+		expectRead(t, g, file, ErrUnavailable)
+	})
+}
+
+// The gateway is stopped during its removal and the delete, so each directory that it sees lists it.
+func TestStartAfterMissedDeleteServesNoDeletedFile(t *testing.T) {
+	for name, changeState := range map[string]func(*testing.T, *mockCluster, *Config){
+		"registered by another gateway": func(_ *testing.T, c *mockCluster, config *Config) {
+			c.registrationIDs = map[string]uint64{config.Address: 2}
+		},
+		"empty disk": func(t *testing.T, _ *mockCluster, config *Config) {
+			testutil.RequireNoError(t, os.RemoveAll(config.TombstonePath))
+		},
+		"new address": func(_ *testing.T, _ *mockCluster, config *Config) { config.Address = "moved" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				file, config := c.addClaimedFile(), Config{Address: g.address, TombstonePath: g.tombstones.path}
+				g.Close()
+				clear(c.gateways)
+				c.deleteLastName(t, file)
+				c.stopCoordinators()
+				changeState(t, c, &config)
+				expectRead(t, c.startGateway(t, config), file, ErrUnavailable)
+				// A copy of incomplete tombstones is no load.
+				expectRead(t, c.startGateway(t, Config{Address: "new"}), file, ErrUnavailable)
+			})
+		})
+	}
+}
+
+func TestDeleteAwaitsGatewayThatRegistersDuringItsConfirmations(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file, source, late := c.addClaimedFile(), &mockNode{mux: link.NewMux()}, &mockNode{}
+		late.isStopped.Store(true)
+		registerGateway := func(address string, node *mockNode) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.gateways[address] = node
 		}
-		testutil.ExpectFailure(t, "a delete between a removed gateway's load of the tombstones and its registration", symptom)
+		wire.ConfirmDelete.Handle(source.mux, func(context.Context, *wire.ConfirmDeleteRequest) (*wire.Empty, error) {
+			registerGateway("late", late)
+			return &wire.Empty{}, nil
+		})
+		registerGateway("source", source)
+		expectDelete(t, g, file, true, ErrDeletePending)
+	})
+}
+
+func TestRegistrationStartsLoadBeforeNextRenewal(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addClaimedFile()
+		time.Sleep(2 * minTombstoneSyncInterval)
+		c.mutex.Lock()
+		c.registrationIDs = map[string]uint64{g.address: 2}
+		c.mutex.Unlock()
+		g.LoadMissingTombstones()
+		time.Sleep(minTombstoneSyncInterval)
+		c.stopCoordinators()
+		expectRead(t, g, file, nil)
 	})
 }
 
 func TestLoadedShardStaysReadableAfterRestart(t *testing.T) {
-	const shardCount = 2
 	path := filepath.Join(t.TempDir(), "tombstones")
-	g := &Gateway{tombstones: newTombstoneLog(path, retainedTombstoneCount)}
-	loaded, unloaded := &shard{gateway: g}, &shard{gateway: g, index: 1}
+	g := openTwoShardGateway(path)
 	testutil.RequireNoError(t, g.InvalidateTombstones())
-	g.tombstones.finishLoad(loaded.index, shardCount, 0)
+	g.markLoaded(0, g.beginLoad())
 	testutil.RequireNoError(t, g.tombstones.syncFile())
-	if loaded.hasLostTombstones() || !unloaded.hasLostTombstones() {
-		t.Fatalf("hasLostTombstones is %t and %t before the restart; expected false and true", loaded.hasLostTombstones(), unloaded.hasLostTombstones())
-	}
-
-	g.tombstones = newTombstoneLog(path, retainedTombstoneCount)
-	loadErr := g.tombstones.loadFile() // An invalidated file has a record with a wrong checksum.
-	if !unloaded.hasLostTombstones() {
-		t.Fatalf("hasLostTombstones is false for the unloaded shard after loadFile returned %v; expected true", loadErr)
-	}
-	var symptom error
-	if loaded.hasLostTombstones() {
-		symptom = errors.New("hasLostTombstones is true for the shard that was loaded before the restart")
-	}
-	testutil.ExpectFailure(t, "a gateway with invalidated tombstones restarts before it has loaded every shard", symptom)
+	requireLoadMarks(t, g, true, false)
+	requireLoadMarks(t, openTwoShardGateway(path), true, false)
 }

@@ -28,10 +28,13 @@ const (
 )
 
 // copyTombstones obtains the tombstones that this gateway's disk may lack. It closes hasAskedForTombstones after its
-// first round, and returns once another gateway has answered.
+// first round. Until the gateway closes, it repeats that while no other gateway has answered or a shard has no load mark.
 func (g *Gateway) copyTombstones() {
 	finishRound := sync.OnceFunc(func() { close(g.hasAskedForTombstones) })
-	for {
+	for hasSource := false; g.ctx.Err() == nil; syncutil.Sleep(g.ctx, tombstoneRetryInterval) {
+		if hasSource && g.hasAllLoadMarks() {
+			continue
+		}
 		var sourceCount atomic.Int64
 		var copies errgroup.Group
 		copies.SetLimit(maxTombstoneCopies)
@@ -46,9 +49,7 @@ func (g *Gateway) copyTombstones() {
 		}
 		_ = copies.Wait() // The copies return no error.
 		finishRound()
-		if sourceCount.Load() > 0 || !syncutil.Sleep(g.ctx, tombstoneRetryInterval) {
-			return
-		}
+		hasSource = hasSource || sourceCount.Load() > 0
 	}
 }
 
@@ -112,6 +113,7 @@ func (t *tombstoneSources) runCopies(address string, source *tombstoneSource) {
 
 func (t *tombstoneSources) copyPages(address string, source *tombstoneSource) error {
 	g := t.gateway
+	start := g.beginLoad()
 	for {
 		ctx, cancel := context.WithTimeout(g.ctx, tombstonePageTimeout)
 		page, err := wire.ListTombstones.Call(ctx, g.getGateway(address), source.cursor)
@@ -124,6 +126,12 @@ func (t *tombstoneSources) copyPages(address string, source *tombstoneSource) er
 		}
 		source.cursor = &wire.ListTombstonesRequest{StartIndex: page.NextIndex, LogId: page.LogId}
 		if len(page.Tombstones) < tombstonePageSize {
+			sourceMark := computeLoadMark(start.directory, address)
+			for shardIndex, mark := range page.LoadMarks {
+				if mark == sourceMark {
+					g.markLoaded(shardIndex, start)
+				}
+			}
 			return nil
 		}
 	}
@@ -183,6 +191,13 @@ func (g *Gateway) listTombstones(_ context.Context, request *wire.ListTombstones
 	page, startIndex := &wire.ListTombstonesResponse{LogId: g.tombstoneSources.logID}, request.StartIndex
 	if request.LogId != 0 && request.LogId != page.LogId {
 		startIndex = 0
+	}
+	// The marks are read before the records that they cover. A disk that the peers show to be old offers none.
+	page.LoadMarks = g.tombstones.copyLoadMarks()
+	for _, s := range g.listStartedShards() {
+		if s.hasLostTombstones() {
+			delete(page.LoadMarks, s.index)
+		}
 	}
 	records, nextIndex := g.tombstones.listRecords(startIndex, tombstonePageSize)
 	page.NextIndex = nextIndex

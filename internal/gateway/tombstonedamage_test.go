@@ -21,29 +21,27 @@ func TestDamagedTombstoneFileEndsReadsUntilShardsAreLoaded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "tombstones")
-			data := appendTombstones([]byte(tombstoneHeader), tombstoneRecord{tombstoneKey{VolumeID: 1}, 1}, tombstoneRecord{tombstoneKey{VolumeID: 2}, 1})
+			g := openTwoShardGateway(path)
+			mark := g.beginLoad().mark
+			data := appendTombstones([]byte(tombstoneHeader), tombstoneRecord{tombstoneKey{VolumeID: 1}, 1})
+			data = appendTombstones(appendLoadMarks(data, map[uint32]uint64{0: mark, 1: mark}), tombstoneRecord{tombstoneKey{VolumeID: 2}, 1})
 			testutil.RequireNoError(t, os.WriteFile(path, test.damageFile(data), 0o600))
-			restartGateway := func(expected bool) *tombstoneLog {
-				t.Helper()
-				log := newTombstoneLog(path, retainedTombstoneCount)
-				err := log.loadFile()
-				if actual := (&shard{gateway: &Gateway{tombstones: log}}).hasLostTombstones(); actual != expected {
-					t.Fatalf("hasLostTombstones is %t after the error %v; expected %t", actual, err, expected)
-				}
-				return log
-			}
 			// The first run rewrites the file, and loads one of two shards.
-			log := restartGateway(test.expectedDamage)
-			log.addRecord(tombstoneRecord{tombstoneKey{VolumeID: 3}, 1}, true)
-			log.finishLoad(1, 2, 0)
-			testutil.RequireNoError(t, log.syncFile())
+			g = openTwoShardGateway(path)
+			requireLoadMarks(t, g, !test.expectedDamage, !test.expectedDamage)
+			g.tombstones.addRecord(tombstoneRecord{tombstoneKey{VolumeID: 3}, 1}, true)
+			g.markLoaded(1, g.beginLoad())
+			testutil.RequireNoError(t, g.tombstones.syncFile())
 
-			log = restartGateway(test.expectedDamage)
-			testutil.RequireNoError(t, log.syncFile())
-			log.finishLoad(0, 2, 0)
-			log.finishLoad(1, 2, 0)
-			testutil.RequireNoError(t, log.syncFile())
-			if restartGateway(false).getEntry(tombstoneKey{VolumeID: 3}).Generation != 1 {
+			g = openTwoShardGateway(path)
+			requireLoadMarks(t, g, !test.expectedDamage, true)
+			testutil.RequireNoError(t, g.tombstones.syncFile())
+			g.markLoaded(0, g.beginLoad())
+			testutil.RequireNoError(t, g.tombstones.syncFile())
+
+			g = openTwoShardGateway(path)
+			requireLoadMarks(t, g, true, true)
+			if g.tombstones.getEntry(tombstoneKey{VolumeID: 3}).Generation != 1 {
 				t.Error("the repaired file lacks the tombstone of volume 3")
 			}
 		})

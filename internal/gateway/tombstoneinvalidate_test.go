@@ -5,40 +5,63 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
+
+type twoShardCluster struct{ Cluster }
+
+func (twoShardCluster) GetDirectory() *wire.Directory {
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: 2}, GatewayAddresses: []string{"gateway"}}
+}
+
+// openTwoShardGateway returns a registered gateway without goroutines, with the tombstones of the file at path.
+func openTwoShardGateway(path string) *Gateway {
+	g := &Gateway{address: "gateway", cluster: twoShardCluster{}, tombstones: newTombstoneLog(path, retainedTombstoneCount)}
+	g.shards.Store(&[]*shard{{gateway: g}, {gateway: g, index: 1}})
+	_ = g.tombstones.loadFile() // As in New, a damaged file does not prevent the start.
+	return g
+}
+
+func requireLoadMarks(t *testing.T, g *Gateway, expected ...bool) {
+	t.Helper()
+	for index, s := range g.listStartedShards() {
+		if actual := s.hasLoadMark(); actual != expected[index] {
+			t.Fatalf("hasLoadMark is %t for shard %d; expected %t", actual, index, expected[index])
+		}
+	}
+}
 
 func TestInvalidatedTombstonesEndReadsUntilShardIsLoaded(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tombstones")
-	g := &Gateway{tombstones: newTombstoneLog(path, retainedTombstoneCount)}
-	shards := []*shard{{gateway: g}, {gateway: g, index: 1}}
-	g.shards.Store(&shards)
-	requireLoss := func(expected ...bool) {
-		t.Helper()
-		for index, s := range shards {
-			if actual := s.hasLostTombstones(); actual != expected[index] {
-				t.Fatalf("hasLostTombstones is %t for shard %d; expected %t", actual, index, expected[index])
-			}
-		}
-	}
+	g := openTwoShardGateway(path)
 	g.tombstones.addRecord(tombstoneRecord{tombstoneKey{VolumeID: 1}, 1}, true)
-	g.tombstones.finishLoad(0, 2, 0)
-	g.tombstones.finishLoad(1, 2, 0)
+	earlierStart := g.beginLoad()
+	g.markLoaded(0, earlierStart)
+	g.markLoaded(1, earlierStart)
 	testutil.RequireNoError(t, g.tombstones.syncFile())
-	requireLoss(false, false)
+	requireLoadMarks(t, g, true, true)
 
 	testutil.RequireNoError(t, g.InvalidateTombstones())
-	requireLoss(true, true)
-	if shards[0].reloadCount.Load() == 0 || shards[1].reloadCount.Load() == 0 {
+	g.markLoaded(0, earlierStart)
+	requireLoadMarks(t, g, false, false)
+	if shards := g.listStartedShards(); !shards[0].needsLoad() || !shards[1].needsLoad() {
 		t.Error("a shard does not load its tombstones again")
 	}
-	restarted := newTombstoneLog(path, retainedTombstoneCount)
-	if err := restarted.loadFile(); !restarted.hasDamage() || restarted.getEntry(tombstoneKey{VolumeID: 1}).Generation != 1 {
-		t.Errorf("after a restart with the error %v, the log is valid or lacks its record", err)
+	restarted := openTwoShardGateway(path)
+	requireLoadMarks(t, restarted, false, false)
+	if restarted.tombstones.getEntry(tombstoneKey{VolumeID: 1}).Generation != 1 {
+		t.Error("after a restart, the log lacks its record")
 	}
 
-	g.tombstones.finishLoad(0, 2, 0)
-	requireLoss(false, true)
-	g.tombstones.finishLoad(1, 2, 0)
-	testutil.RequireNoError(t, g.tombstones.syncFile())
+	g.markLoaded(0, g.beginLoad())
+	requireLoadMarks(t, g, true, false)
+	g.markLoaded(1, g.beginLoad())
+	if g.HasStoredLoadMarks() {
+		t.Error("HasStoredLoadMarks is true before the sync")
+	}
+	if testutil.RequireNoError(t, g.tombstones.syncFile()); !g.HasStoredLoadMarks() {
+		t.Error("HasStoredLoadMarks is false after the sync")
+	}
 	testutil.RequireNoError(t, newTombstoneLog(path, retainedTombstoneCount).loadFile())
+	requireLoadMarks(t, openTwoShardGateway(path), true, true)
 }

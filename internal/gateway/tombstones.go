@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -64,8 +65,8 @@ type tombstoneLog struct {
 	fileRecordCount int
 	// unsyncedIndex is the index of the first record that the file lacks.
 	unsyncedIndex uint64
-	// fileShowsDamage reports that a load of the file would set isDamaged.
-	fileShowsDamage bool
+	// fileLoadMarks has the file's load marks. It is nil if a failed read or write has left them unknown.
+	fileLoadMarks map[uint32]uint64
 
 	mutex   sync.RWMutex
 	records []tombstoneRecord
@@ -78,8 +79,9 @@ type tombstoneLog struct {
 	// loadReceipts has, by shard, receiptCount at the start of the last complete load from the catalog.
 	loadReceipts map[uint32]uint64
 	shardCount   uint32
-	// isDamaged reports that the file lost synced records or was invalidated, and that not every shard has been loaded since.
-	isDamaged bool
+	// loadMarks has each shard's load mark; see tombstoneinvalidate.go.
+	loadMarks         map[uint32]uint64
+	invalidationCount uint64
 }
 
 // errTornTombstone follows a crash during an append, and loses no synced record.
@@ -89,6 +91,7 @@ func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
 	return &tombstoneLog{
 		path: path, retainedCount: retainedCount, evictionLength: 2 * retainedCount,
 		entries: map[crypt.FileID][]tombstoneEntry{}, loadReceipts: map[uint32]uint64{},
+		loadMarks: map[uint32]uint64{}, fileLoadMarks: map[uint32]uint64{},
 	}
 }
 
@@ -102,10 +105,16 @@ func (l *tombstoneLog) loadFile() error {
 	if err == nil {
 		records, err = decodeTombstones(data)
 	}
-	l.isDamaged = err != nil && !errors.Is(err, errTornTombstone)
-	l.fileShowsDamage = l.isDamaged
+	isDamaged := err != nil && !errors.Is(err, errTornTombstone)
 	for _, record := range records {
-		l.putEntry(tombstoneEntry{tombstoneRecord: record})
+		if shardIndex, mark, isMark := record.parseLoadMark(); !isMark {
+			l.putEntry(tombstoneEntry{tombstoneRecord: record})
+		} else if !isDamaged {
+			l.loadMarks[shardIndex] = mark
+		}
+	}
+	if l.fileLoadMarks = maps.Clone(l.loadMarks); isDamaged {
+		l.fileLoadMarks = nil
 	}
 	if err == nil {
 		l.fileRecordCount, l.unsyncedIndex = len(records), l.firstIndex+uint64(len(l.records))
@@ -150,8 +159,9 @@ func (l *tombstoneLog) syncFile() error {
 func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
-	isDamaged := l.hasDamage()
-	needsRepair := l.fileShowsDamage != isDamaged
+	// The marks are read before the records, so that no mark is stored without the tombstones of its load.
+	marks := l.copyLoadMarks()
+	needsRepair := l.fileLoadMarks == nil || !maps.Equal(l.fileLoadMarks, marks)
 	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
 	if !needsRepair && (len(records) == 0 || endIndex <= l.unsyncedIndex) {
 		return nil
@@ -160,25 +170,15 @@ func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 		err = appendAndSync(l.path, appendTombstones(nil, records...))
 	} else {
 		records, nextIndex = l.listRecords(0, math.MaxInt)
-		data := []byte(tombstoneHeader)
-		if isDamaged {
-			// Zeros have a wrong checksum, so the next start knows of the damage too.
-			data = append(data, make([]byte, tombstoneRecordBytes)...)
-		}
-		l.fileRecordCount, err = 0, fsutil.WriteFileAtomic(l.path, appendTombstones(data, records...), 0o600)
+		data := appendLoadMarks(appendTombstones([]byte(tombstoneHeader), records...), marks)
+		l.fileRecordCount, l.fileLoadMarks, err = len(marks), nil, fsutil.WriteFileAtomic(l.path, data, 0o600)
 	}
 	if err != nil {
 		l.fileRecordCount = 0
 		return fmt.Errorf("store %d tombstones: %w", len(records), err)
 	}
-	l.fileRecordCount, l.unsyncedIndex, l.fileShowsDamage = l.fileRecordCount+len(records), nextIndex, isDamaged
+	l.fileRecordCount, l.unsyncedIndex, l.fileLoadMarks = l.fileRecordCount+len(records), nextIndex, marks
 	return nil
-}
-
-func (l *tombstoneLog) hasDamage() bool {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return l.isDamaged
 }
 
 func appendAndSync(path string, data []byte) error {
@@ -192,6 +192,10 @@ func appendAndSync(path string, data []byte) error {
 
 // addRecord takes effect at once, and does no I/O.
 func (l *tombstoneLog) addRecord(record tombstoneRecord, isFromLeader bool) {
+	// A gateway that was downgraded lists its load marks as tombstones.
+	if _, _, isMark := record.parseLoadMark(); isMark {
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.receiptCount++
@@ -262,7 +266,6 @@ func (l *tombstoneLog) finishLoad(shard, shardCount uint32, startReceipt uint64)
 	defer l.mutex.Unlock()
 	_, wasLoaded := l.loadReceipts[shard]
 	l.loadReceipts[shard], l.shardCount = startReceipt, shardCount
-	l.isDamaged = l.isDamaged && len(l.loadReceipts) < int(shardCount)
 	// Until the first load, every record of the shard had to be kept.
 	if !wasLoaded && len(l.records) >= 2*l.retainedCount {
 		l.evictRecords()

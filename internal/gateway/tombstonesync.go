@@ -40,7 +40,7 @@ func (g *Gateway) syncTombstoneFile() {
 	}
 }
 
-// syncTombstones runs until the gateway closes. A pass follows each renewal of the lease.
+// syncTombstones runs until the gateway closes. A pass follows each renewal of the lease, and each registration.
 func (s *shard) syncTombstones(shardCount uint32) {
 	g, log := s.gateway, s.gateway.tombstones
 	// The records from reloadIndex on arrived after the last change of reloadCount.
@@ -57,7 +57,7 @@ func (s *shard) syncTombstones(shardCount uint32) {
 			reloadCount, uncheckedIndex, loadedAt = current, 0, time.Time{}
 		}
 		// Only a load lets the log evict.
-		if time.Since(loadedAt) > tombstoneReloadInterval || log.getReceiptCount()-loadReceipt > uint64(max(log.retainedCount, log.countRecords())) {
+		if s.needsLoad() || time.Since(loadedAt) > tombstoneReloadInterval || log.getReceiptCount()-loadReceipt > uint64(max(log.retainedCount, log.countRecords())) {
 			if err := s.loadTombstones(shardCount); err != nil {
 				g.logger.Debug("tombstones were not loaded", "shard", s.index, "error", err)
 			} else {
@@ -76,7 +76,7 @@ func (s *shard) syncTombstones(shardCount uint32) {
 // loadTombstones adds the tombstones that the shard needs. A leader of an earlier release lists none.
 func (s *shard) loadTombstones(shardCount uint32) error {
 	g := s.gateway
-	startReceipt := g.tombstones.getReceiptCount()
+	start, startReceipt := g.beginLoad(), g.tombstones.getReceiptCount()
 	for request := (&wire.ListDeadCopiesRequest{Shard: s.index}); ; {
 		page, err := callLeader(g.ctx, s, wire.ListDeadCopies, request)
 		if err == nil {
@@ -87,7 +87,7 @@ func (s *shard) loadTombstones(shardCount uint32) error {
 		}
 		if len(page.GetNextCursor()) == 0 {
 			g.tombstones.finishLoad(s.index, shardCount, startReceipt)
-			syncutil.Notify(g.tombstonesChanged) // A damaged file can now be replaced.
+			g.markLoaded(s.index, start)
 			return nil
 		}
 		request = &wire.ListDeadCopiesRequest{Shard: s.index, Cursor: page.NextCursor}

@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,13 +93,11 @@ type daemon struct {
 	dashboard *dashboard.Dashboard
 	// directoryChanges has an element when the directory changed since keepRegistered last read it.
 	directoryChanges chan struct{}
-	// wasRegistered reports that a directory of this run, such as the cached one, has listed the gateway.
-	wasRegistered atomic.Bool
-	isReady       atomic.Bool
-	instanceID    uint64
-	files         *gateway.Gateway
-	revocations   *revocationExchange
-	startTime     time.Time
+	isReady          atomic.Bool
+	instanceID       uint64
+	files            *gateway.Gateway
+	revocations      *revocationExchange
+	startTime        time.Time
 }
 
 // Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
@@ -266,9 +263,6 @@ func (d *daemon) getGateway(address string) link.Caller { return d.pool.Get(addr
 func (d *daemon) applyDirectory(directory *wire.Directory) {
 	if d.config.onShardCount != nil {
 		d.config.onShardCount(directory.GetSettings().GetShardCount())
-	}
-	if slices.Contains(directory.GatewayAddresses, d.config.AdvertiseAddress) {
-		d.wasRegistered.Store(true)
 	}
 	d.peers.SetDirectory(directory)
 	syncutil.Notify(d.directoryChanges)

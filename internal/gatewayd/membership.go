@@ -17,6 +17,8 @@ const (
 	readinessInterval     = 250 * time.Millisecond
 	// maxReadinessHeartbeats bounds the wait for peers, so that a cluster without any becomes ready too.
 	maxReadinessHeartbeats = 3
+	// tombstoneLoadTimeout bounds the wait for tombstones, so that a shard without a leader does not keep clients from the others.
+	tombstoneLoadTimeout = 10 * time.Second
 )
 
 // keepRegistered adds the gateway to the directory whenever that lacks it, as it may after a restore.
@@ -35,6 +37,7 @@ func (d *daemon) keepRegistered(ctx context.Context) {
 			hasWarned = err != nil
 			retry = time.After(registerRetryInterval)
 		}
+		d.files.LoadMissingTombstones()
 		select {
 		case <-ctx.Done():
 			return
@@ -46,10 +49,8 @@ func (d *daemon) keepRegistered(ctx context.Context) {
 
 func (d *daemon) registerGateway(ctx context.Context) error {
 	// Deletes have not waited for a gateway that was removed, and its registration permits reads without the catalog again.
-	if d.wasRegistered.Load() {
-		if err := d.files.InvalidateTombstones(); err != nil {
-			d.config.Logger.Warn("the invalidation of the tombstones is only in memory", "error", err)
-		}
+	if err := d.files.InvalidateTombstones(); err != nil {
+		d.config.Logger.Warn("the invalidation of the tombstones is only in memory", "error", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 	defer cancel()
@@ -67,13 +68,14 @@ func (d *daemon) getConfirmedDirectory(context.Context, *wire.Empty) (*wire.Dire
 	return d.cluster.GetConfirmedDirectory(), nil
 }
 
-// detectReadiness sets isReady once the number of online peers has stopped rising and, unless reads are public, the
-// directory is confirmed. Until then, a restarted gateway would fail reads that another gateway can serve.
+// detectReadiness sets isReady once the number of online peers has stopped rising, the tombstones are loaded and, unless reads
+// are public, the directory is confirmed. Until then, a restarted gateway would fail reads that another gateway can serve.
 func (d *daemon) detectReadiness(ctx context.Context) {
 	directory, err := d.cluster.WaitForDirectory(ctx)
 	if err != nil {
 		return
 	}
+	loadDeadline := time.Now().Add(tombstoneLoadTimeout)
 	deadline := time.Now().Add(maxReadinessHeartbeats * directory.GetSettings().GetHeartbeatInterval())
 	for previousCount := 0; time.Now().Before(deadline); {
 		if !syncutil.Sleep(ctx, readinessInterval) {
@@ -89,6 +91,15 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 		d.config.Logger.Warn("the directory may be old; requests with credentials get 503 until a coordinator quorum, a running server or the peers confirm it")
 	}
 	for !d.config.PublicRead && !d.keyring.HasCredentials() {
+		if !syncutil.Sleep(ctx, readinessInterval) {
+			return
+		}
+	}
+	for !d.files.HasStoredLoadMarks() {
+		if time.Now().After(loadDeadline) {
+			d.config.Logger.Warn("the tombstones of some shards are not stored; reads of their files may need the catalog", "timeout", tombstoneLoadTimeout)
+			break
+		}
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// No shard has a leader and nothing is deleted, so only an invalidation writes the tombstone file.
+// Nothing is deleted, so the tombstone file has only its header and the load marks.
 func TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters(t *testing.T) {
 	coordinatorListener, linkListener, httpListener := openListener(t), openListener(t), openListener(t)
 	clusterFile := &identity.ClusterFile{Key: crypt.Key{1}, CoordinatorAddresses: []string{coordinatorListener.Addr().String()}}
@@ -30,26 +30,39 @@ func TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters(t *testing.T) {
 	var directory atomic.Pointer[wire.Directory]
 	directory.Store(initial)
 	mux := newFakeCoordinator(&directory)
+	var isRemoved atomic.Bool
+	wire.ListDeadCopies.Handle(mux, func(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+		if isRemoved.Load() {
+			return nil, link.Errorf(link.CodeUnavailable, "the shard has no majority")
+		}
+		return &wire.ListDeadCopiesResponse{}, nil
+	})
+	wire.WatchDeletes.Handle(mux, func(context.Context, *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+		return &wire.WatchDeletesResponse{}, nil
+	})
 	startService(t, func(ctx context.Context) error {
 		return link.Serve(ctx, coordinatorListener, identity.NewAuthority(clusterFile.Key).NewServerTLS(),
 			func(tls.ConnectionState) (link.Options, error) { return link.Options{Handler: mux}, nil })
 	})
 	testutil.RequireNoError(t, errors.Join(linkListener.Close(), httpListener.Close()))
 	startService(t, func(ctx context.Context) error { return Run(ctx, config) })
-	hasFile := func(name string) bool {
-		_, err := os.Stat(filepath.Join(config.DataDirectory, name))
-		return !errors.Is(err, fs.ErrNotExist)
+	countLoadMarks := func() int64 {
+		const headerBytes, recordBytes = 8, 56
+		info, err := os.Stat(filepath.Join(config.DataDirectory, "tombstones"))
+		if errors.Is(err, fs.ErrNotExist) {
+			return 0
+		}
+		testutil.RequireNoError(t, err)
+		return (info.Size() - headerBytes) / recordBytes
 	}
-	testutil.WaitUntil(t, "the gateway has the directory", func() bool { return hasFile("directory") })
-	if hasFile("tombstones") {
-		t.Fatal("a registered gateway invalidated its tombstones")
-	}
+	testutil.WaitUntil(t, "every shard has a load mark", func() bool { return countLoadMarks() == int64(initial.Settings.ShardCount) })
 
+	isRemoved.Store(true)
 	removed := proto.CloneOf(initial)
 	removed.Version, removed.GatewayAddresses = initial.Version+1, nil
 	directory.Store(removed)
 	testutil.WaitUntil(t, "the gateway is registered again", func() bool { return len(directory.Load().GatewayAddresses) == 1 })
-	if !hasFile("tombstones") {
+	if countLoadMarks() > 0 {
 		t.Error("the gateway registered again with valid tombstones")
 	}
 }

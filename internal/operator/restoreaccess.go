@@ -34,6 +34,7 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 		merged.Settings.RaiseCopyCounts(answer.GetSettings())
 		merged.EpochTimeMs = advanceEpochTime(merged.EpochTimeMs, answer.GetEpochTimeMs())
 	}
+	merged.AssignRegistrationIDs(directory, 0)
 	return merged
 }
 

@@ -276,8 +276,10 @@ type Directory struct {
 	InvitationReadmissionCounts map[uint64]uint32 `protobuf:"bytes,43,rep,name=invitation_readmission_counts,json=invitationReadmissionCounts,proto3" json:"invitation_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Absent unless the epoch began with the restore of a backup, at catalog version 3.
 	RestoreSource *RestoreSource `protobuf:"bytes,50,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Identifies each gateway's registration, by address. One from before catalog version 3 has no entry.
+	RegistrationIds map[string]uint64 `protobuf:"bytes,60,rep,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -425,6 +427,13 @@ func (x *Directory) GetInvitationReadmissionCounts() map[uint64]uint32 {
 func (x *Directory) GetRestoreSource() *RestoreSource {
 	if x != nil {
 		return x.RestoreSource
+	}
+	return nil
+}
+
+func (x *Directory) GetRegistrationIds() map[string]uint64 {
+	if x != nil {
+		return x.RegistrationIds
 	}
 	return nil
 }
@@ -1300,7 +1309,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xcc\b\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xea\t\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1319,13 +1328,17 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x13revoked_access_keys\x18) \x03(\tR\x11revokedAccessKeys\x12k\n" +
 	"\x17peer_readmission_counts\x18* \x03(\v23.holdfast.wire.Directory.PeerReadmissionCountsEntryR\x15peerReadmissionCounts\x12}\n" +
 	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
-	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x1aH\n" +
+	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x12X\n" +
+	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +
 	" InvitationReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
+	"\x14RegistrationIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +
 	"\rRestoreSource\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
 	"\repoch_time_ms\x18\x02 \x01(\x03R\vepochTimeMs\x12\x18\n" +
@@ -1415,7 +1428,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1435,7 +1448,8 @@ var file_wire_directory_proto_goTypes = []any{
 	(*ImportHistoryRequest)(nil),   // 15: holdfast.wire.ImportHistoryRequest
 	nil,                            // 16: holdfast.wire.Directory.PeerReadmissionCountsEntry
 	nil,                            // 17: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	(*PeerSpec)(nil),               // 18: holdfast.wire.PeerSpec
+	nil,                            // 18: holdfast.wire.Directory.RegistrationIdsEntry
+	(*PeerSpec)(nil),               // 19: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
@@ -1445,21 +1459,22 @@ var file_wire_directory_proto_depIdxs = []int32{
 	16, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
 	17, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
-	7,  // 7: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 8: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 9: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 10: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 11: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	11, // 12: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 13: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	14, // 14: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	18, // 15: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	13, // 16: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
+	7,  // 8: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 9: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 10: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 11: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 12: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	11, // 13: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 14: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	14, // 15: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	19, // 16: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	13, // 17: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1475,7 +1490,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

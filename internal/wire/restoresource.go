@@ -51,8 +51,9 @@ func (d *Directory) mergeLostGateways(other *Directory) {
 			continue
 		}
 		source.KnownGatewayAddresses = append(source.KnownGatewayAddresses, address)
-		if slices.Contains(other.GatewayAddresses, address) {
-			d.GatewayAddresses = appendMissing(d.GatewayAddresses, []string{address})
+		if slices.Contains(other.GatewayAddresses, address) && !slices.Contains(d.GatewayAddresses, address) {
+			d.GatewayAddresses = append(d.GatewayAddresses, address)
+			d.setRegistrationID(address, pendingRegistrationID)
 		}
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/testutil"
@@ -26,7 +28,30 @@ func TestEmptyGatewayThatRegistersServesNoDeletedFile(t *testing.T) {
 		c.ApplyToNodes(c.WipeNode, gateway)
 		c.ApplyToNodes(c.StartNode, gateway)
 	})
-	testutil.ExpectIntermittentFailure(t, "a gateway that registers with an empty disk can serve a deleted file", symptom)
+	testutil.RequireNoError(t, symptom)
+}
+
+// The stopped gateway never sees a directory that lacks it.
+func TestGatewayThatMergeRegistersServesNoDeletedFile(t *testing.T) {
+	testutil.RequireNoError(t, registerAfterDelete(t, func(c *clustertest.Cluster, gateway string) {
+		c.ApplyToNodes(c.KillNode, gateway)
+		leader := c.Client().GetLeader(wire.RootGroup)
+		// After a rollback, another gateway sends such a directory.
+		c.WaitUntil(func() error {
+			lost, err := clusterclient.UpdateDirectory(t.Context(), leader, &wire.UpdateDirectoryRequest{})
+			if err != nil {
+				return err
+			}
+			for _, argument := range c.GetNode(gateway).Command {
+				if address, isAddress := strings.CutPrefix(argument, "--link-address="); isAddress {
+					lost.GatewayAddresses = append(lost.GatewayAddresses, address)
+				}
+			}
+			_, err = clusterclient.UpdateDirectory(t.Context(), leader, &wire.UpdateDirectoryRequest{MergeDirectory: lost})
+			return err
+		})
+		c.ApplyToNodes(c.StartNode, gateway)
+	}))
 }
 
 // The root group's voters are the first three coordinators, and the shard's the last three.
