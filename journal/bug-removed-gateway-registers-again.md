@@ -15,5 +15,6 @@ A second model tester brought one back through the merge of a lost directory, wh
 
 **Cost.** Such a gateway, or one that a rollback dropped, serves nothing of a shard that has had no leader since.
 
-**What remains.** A gateway with an empty disk or a new address registers without this mark (`TestEmptyGatewayThatRegistersServesNoDeletedFile`). Marking every registration fixed that, but was undone: the
-checker then got 503 for a readable file when a new cluster lost its coordinator within a second. Left to try: the same, with `/healthz` failing until the tombstones are loaded.
+**An empty disk or a new address** still registered without this mark (`TestEmptyGatewayThatRegistersServesNoDeletedFile`). Marking every registration was undone, because the
+checker then got 503 for a readable file when a new cluster lost its coordinator within a second. [Load marks](bug-registration-without-current-tombstones.md) have since replaced the mark and fixed this:
+the load starts at the registration (`TestRegistrationStartsLoadBeforeNextRenewal`), and `/healthz` awaits it for up to 10 s.

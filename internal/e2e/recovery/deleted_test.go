@@ -43,6 +43,7 @@ func TestDeletedFileIsNotServedDuringOutage(t *testing.T) {
 				_, err := os.Stat(filepath.Join(c.GetNode(gateway).DataDirectory, "tombstones"))
 				return err
 			})
+			c.RequireStatus(http.StatusOK, http.MethodGet, "/healthz", nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -54,6 +54,7 @@ func TestReplacedDiskServesReadsWithoutCatalog(t *testing.T) {
 	c.ApplyToNodes(c.WipeNode, gateways...)
 	c.ApplyToNodes(c.StartNode, gateways...)
 	c.WaitUntil(func() error { return c.CheckRead(kept) })
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/healthz", nil)
 	waitForTombstoneRemoval(c, peers, deleted)
 
 	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), gateways)...)
