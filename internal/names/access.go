@@ -34,12 +34,12 @@ func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
 }
 
 // changeName commits a change that has no object, within the limits of the context's actor.
-func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
 	if err := checkChangeAccess(ctx, change); err != nil {
 		return nil, err
 	}
 	s.setRequestKey(ctx, change, nil)
-	return s.commitChange(ctx, shard, change)
+	return s.commitChange(ctx, shard, change, precondition)
 }
 
 // applyLimits enforces the limits of the context's actor. An append-only credential replaces no object and no part. It
@@ -65,9 +65,12 @@ func (w *objectWrite) applyLimits(ctx context.Context) error {
 	return nil
 }
 
+func haveEqualContent(first, second *Object) bool {
+	return bytes.Equal(first.Sha256, second.Sha256) && first.Offset == second.Offset && first.Size == second.Size
+}
+
 func haveEqualContentAndHeaders(first, second *Object) bool {
-	return bytes.Equal(first.Sha256, second.Sha256) && first.Offset == second.Offset && first.Size == second.Size &&
-		first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
+	return haveEqualContent(first, second) && first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
 		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
 }
 

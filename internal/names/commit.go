@@ -105,13 +105,13 @@ func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, orig
 }
 
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
-// fails, the reference of change.Object is released, unless the change took effect.
-func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+// fails, the reference of change.Object is released, unless the change took effect. precondition is that of sendUntilFinal.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
 	name, object := Name{change.Bucket, change.Key}, change.Object
 	if change.OperationId = object.GetReference(); object == nil {
 		change.OperationId = wire.NewReference(shard.index, time.Now())
 	}
-	result, err := s.sendUntilFinal(ctx, shard, change)
+	result, err := s.sendUntilFinal(ctx, shard, change, precondition)
 	s.logChange(ctx, change, result, err)
 	if err != nil || result.Status == wire.NameResult_STATUS_EXPIRED {
 		s.cancelChange(shard, object.GetFileId(), change.OperationId)
@@ -149,7 +149,8 @@ func (s *Store) chooseDate(ctx context.Context) time.Time {
 }
 
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
-func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+// precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline.
+func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
 	object := change.Object
 	if object != nil && object.ModifiedMs == 0 {
 		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
@@ -159,6 +160,11 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	}
 	name, hasProbed := Name{change.Bucket, change.Key}, false
 	checkVersion := func() error {
+		if precondition != nil {
+			if err := precondition(); err != nil {
+				return err
+			}
+		}
 		switch condition := change.Condition; {
 		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0 || hasProbed:
 			return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -100,9 +101,28 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 	if err != nil || len(sourceReference) == 0 {
 		return copied, err
 	}
+	err = s.deleteName(ctx, source, &Condition{Reference: sourceReference}, func() error {
+		return s.checkMoveDestination(ctx, source, destination, sourceReference)
+	})
 	// A source that was written meanwhile stays, as if that write had followed the move.
-	if err = s.Delete(ctx, source, &Condition{Reference: sourceReference}); errors.Is(err, ErrConditionFailed) {
+	if errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged) {
 		err = nil
 	}
 	return copied, err
+}
+
+var errDestinationChanged = fmt.Errorf("%w: the destination was deleted or replaced during the move", ErrConditionFailed)
+
+// checkMoveDestination returns errDestinationChanged if source still has sourceReference, and destination lacks that
+// content. Any time can pass between a move's copy and its delete: the gateway may pause, or another attempt may send the delete.
+func (s *Store) checkMoveDestination(ctx context.Context, source, destination Name, sourceReference []byte) error {
+	copied, err := s.readObject(ctx, destination)
+	if err != nil {
+		return err
+	}
+	original, err := s.readObject(ctx, source)
+	if err == nil && bytes.Equal(original.Reference, sourceReference) && !haveEqualContent(original, copied) {
+		return fmt.Errorf("%w, so %v is kept", errDestinationChanged, source)
+	}
+	return err
 }

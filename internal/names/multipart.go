@@ -49,7 +49,7 @@ func (s *Store) CreateUpload(ctx context.Context, name Name, upload *Upload) (up
 	uploadID = fmt.Sprintf("%012x%.26s", nowMs, rand.Text())
 	_, err = s.changeName(ctx, shard, &wire.ChangeName{
 		Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Upload: upload,
-	})
+	}, nil)
 	return uploadID, err
 }
 
@@ -130,7 +130,7 @@ func (s *Store) ListParts(ctx context.Context, name Name, uploadID string) (uplo
 func (s *Store) AbortUpload(ctx context.Context, name Name, uploadID string) error {
 	shard, err := s.findShard(ctx, name)
 	if err == nil {
-		_, err = s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID})
+		_, err = s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID}, nil)
 	}
 	return err
 }

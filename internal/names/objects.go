@@ -78,11 +78,16 @@ func (a Attributes) newObject() *Object {
 
 // Delete removes a name, and its file unless that has another reference. It succeeds if the name does not exist.
 func (s *Store) Delete(ctx context.Context, name Name, condition *Condition) error {
+	return s.deleteName(ctx, name, condition, nil)
+}
+
+// deleteName is Delete with the precondition of sendUntilFinal.
+func (s *Store) deleteName(ctx context.Context, name Name, condition *Condition, precondition func() error) error {
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
 		return err
 	}
-	result, err := s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key, Condition: condition})
+	result, err := s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key, Condition: condition}, precondition)
 	for _, entry := range result.GetReferences() {
 		// This wait lets the caller find the file gone by its hash too. After a failure, the sweep releases the reference.
 		fileShard := s.getFileShard(entry)

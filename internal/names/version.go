@@ -79,6 +79,12 @@ func checkMovedVersion(ctx context.Context, reference []byte) error {
 
 // readReference returns nil if the name has no object, and with an error.
 func (s *Store) readReference(ctx context.Context, name Name) ([]byte, error) {
+	object, err := s.readObject(ctx, name)
+	return object.GetReference(), err
+}
+
+// readObject bypasses the cache. It returns an empty object if the name has none.
+func (s *Store) readObject(ctx context.Context, name Name) (*Object, error) {
 	shard, err := s.findShard(ctx, name)
 	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
 		return nil, err
@@ -87,5 +93,5 @@ func (s *Store) readReference(ctx context.Context, name Name) ([]byte, error) {
 	if _, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key), object); err != nil {
 		return nil, err
 	}
-	return object.Reference, nil
+	return object, nil
 }

@@ -66,7 +66,7 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		if err != nil {
 			return nil, nil, err
 		}
-		result, err := s.commitChange(ctx, shard, change)
+		result, err := s.commitChange(ctx, shard, change, nil)
 		if err == nil {
 			s.removeReplacedReferences(ctx, result.References)
 			return cmp.Or(result.Object, change.Object), result, nil

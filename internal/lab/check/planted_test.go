@@ -139,7 +139,7 @@ var plantedBugs = []struct {
 		{"internal/shardleader/peerwitnesses.go", "state.isChecked, _ = w.history.checkPosition(stored.Position)", "state.isChecked = true"},
 	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
-		{"internal/names/commit.go", "s.sendUntilFinal(ctx, shard, change)", "s.sendUntilFinal(ctx, shard, change)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/names/commit.go", "s.sendUntilFinal(ctx, shard, change, precondition)", "s.sendUntilFinal(ctx, shard, change, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
 		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},

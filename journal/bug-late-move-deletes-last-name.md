@@ -1,0 +1,11 @@
+# An interrupted move deleted a file's last name
+
+**Found by** a model tester. `mv -r` was interrupted while its gateway was suspended, or while a proxy held its retries. 15 s later the user removed the new names. When the fault ended, the old names went too.
+
+**Cause.** The source's delete took a new fence and deadline, however old the copy was. A retry got the copy's result from the idempotency record, and only deleted.
+
+**Fix.** Once the delete has its deadline, the gateway reads the destination, and keeps the source unless that has its content. So the delete follows a sighting of the destination by at most the command's 5 s.
+
+**Test.** `TestMoveKeepsSourceOfRemovedDestination`.
+
+**Cost.** Two more catalog reads for each move. A move that overlaps a change of its destination can get 409. Before catalog version 3 the delete has no deadline.
