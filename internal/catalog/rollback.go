@@ -165,7 +165,11 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 	if listed := t.getListedAcknowledgement(command, entry.Generation); listed != 0 {
 		record.Marks = map[uint64]*wire.MarkSummary{entry.Generation: {Acknowledged: listed}}
 	}
-	t.write(makeIDKey(prefixUnrecorded, entry.FileId), record)
+	key := makeIDKey(prefixUnrecorded, entry.FileId)
+	if earlier := (&wire.RecoverVolumeRequest{}); t.hasCatalogVersion3() && t.read(key, earlier) {
+		mergeUnconfirmedCopies(record, earlier)
+	}
+	t.write(key, record)
 }
 
 // recoverUnconfirmedCopy takes an upload for the second witness of a file, so that the copy counts toward the limit.

@@ -31,6 +31,7 @@ func acknowledgeEarlierGeneration(t *testing.T) (c testCluster, history generati
 	c.deleteByHash(file)
 	c.WaitForDiskCopies(file, len(history.withFirst))
 	c.Upload(file.Content)
+	c.WaitForDiskCopies(file, len(peers))
 	c.WaitForHolders(file, "online", len(peers)-len(history.withFirst))
 	history.secondBackupPath = c.takeBackup()
 	c.ApplyToNodes(c.KillNode, history.withSecond...)

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// Peer 1 is offline when the second run of recover verifies the copy of peer 2.
+func TestSecondRecoveryKeepsHoldersOfUnconfirmedFile(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		secondVolumeID, secondGeneration, expectedAcknowledgement uint64
+		expectedHolderIDs                                         []uint64
+	}{
+		"same generation":  {lostVolumeID, 1, 7, []uint64{1, 2}},
+		"other generation": {lostVolumeID, 2, 0, []uint64{2}},
+		"other volume":     {lostVolumeID + 1, 1, 0, []uint64{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := openHistoryShard(t)
+			defer shard.close()
+			shard.restore(shard.advanceClock())
+			shard.beginTerm()
+			recordCopy := func(peerID, volumeID, generation, acknowledgement uint64) {
+				requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{
+					VolumeId: volumeID, UnconfirmedFiles: []*wire.FileEntry{{FileId: makeFileID(1), Generation: generation, SealedSize: 100}},
+					Copies: []*wire.PeerCopies{{PeerId: peerID, Generations: []byte(seqset.Of(generation))}},
+					Marks:  map[uint64]*wire.MarkSummary{generation: {Acknowledged: acknowledgement}},
+				}).Err)
+			}
+			recordCopy(1, lostVolumeID, 1, 7)
+			for range 2 {
+				recordCopy(2, testCase.secondVolumeID, testCase.secondGeneration, 0)
+				if counts, err := CountUnconfirmedCopies(shard.db); err != nil || !maps.Equal(counts, map[uint64]int64{1: 1, 2: 1}) {
+					t.Fatalf("CountUnconfirmedCopies returned %v and %v; expected one copy each on peers 1 and 2", counts, err)
+				}
+			}
+			// An upload records the file, with only the holders of the recorded generation.
+			shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: otherVolumeID, PeerIds: []uint64{4, 5, 6}})
+			var holderIDs []uint64
+			for _, holder := range shard.GetVolume(testCase.secondVolumeID).Holders {
+				if holder.HasFile(testCase.secondGeneration) {
+					holderIDs = append(holderIDs, holder.PeerID)
+				}
+			}
+			if slices.Sort(holderIDs); !slices.Equal(holderIDs, testCase.expectedHolderIDs) {
+				t.Errorf("the holders are %v; expected %v", holderIDs, testCase.expectedHolderIDs)
+			}
+			if file, err := ReadFile(shard.db, makeFileID(1)); err != nil || file.Acknowledgement != testCase.expectedAcknowledgement {
+				t.Errorf("ReadFile returned %v and %v; expected acknowledgement %d", file, err, testCase.expectedAcknowledgement)
+			}
+		})
+	}
+}
