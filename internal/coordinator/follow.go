@@ -64,6 +64,7 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 		group, root := c.getRoot()
 		if root.Directory != nil && root.Directory != directory {
 			directory = root.Directory
+			c.view.SetCoordinator(c.config.AdvertiseAddress, directory)
 			c.view.SetGateways(directory.GatewayAddresses, directory.Settings.GetHeartbeatInterval())
 		}
 		if root.Directory != nil {

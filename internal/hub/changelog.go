@@ -3,9 +3,11 @@ package hub
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -170,5 +172,30 @@ func (h *Hub) watchPresence(ctx context.Context, request *wire.WatchPresenceRequ
 		h.checkSuspension(time.Now())
 	}
 	h.mutex.Unlock()
+	// The directory may have changed during the wait.
+	if settings := h.settings.Load(); settings != nil {
+		if err := checkWatchingCoordinator(request.Coordinator, settings.directory); err != nil {
+			return nil, err
+		}
+	}
 	return h.log.readChanges(request), nil
+}
+
+// checkWatchingCoordinator fails if directory is later than the coordinator's, and excludes it. Such a coordinator can
+// lead outdated shards from an old disk. On the peers it would overwrite its successor's positions with those of a
+// history that no client has seen. coordinator may be nil.
+func checkWatchingCoordinator(coordinator *wire.WatchingCoordinator, directory *wire.Directory) error {
+	switch {
+	// From catalog version 3 on, a root group that went back in time exceeds the gateway's version, which ends the refusal.
+	case coordinator == nil || !directory.HasCatalogVersion(wire.CatalogVersion3):
+	case coordinator.Epoch != directory.Epoch:
+		if coordinator.EpochTimeMs < directory.EpochTimeMs {
+			return link.Errorf(link.CodeConflict, "coordinator %s has epoch %d, which a restore replaced with epoch %d",
+				coordinator.Address, coordinator.Epoch, directory.Epoch)
+		}
+	case coordinator.DirectoryVersion < directory.Version && !slices.Contains(directory.ListCoordinators(), coordinator.Address):
+		return link.Errorf(link.CodeConflict, "coordinator %s has directory version %d, and version %d no longer lists it",
+			coordinator.Address, coordinator.DirectoryVersion, directory.Version)
+	}
+	return nil
 }

@@ -84,6 +84,7 @@ var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 2 * time.Seco
 
 // settings is the part of the directory that a hub uses. It is immutable.
 type settings struct {
+	directory            *wire.Directory
 	gatewayAddresses     []string
 	heartbeatInterval    time.Duration
 	isRegistered         bool
@@ -160,6 +161,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 // SetDirectory applies a new directory, and disconnects the peers that it revokes.
 func (h *Hub) SetDirectory(directory *wire.Directory) {
 	next := &settings{
+		directory:            directory,
 		gatewayAddresses:     directory.GetGatewayAddresses(),
 		heartbeatInterval:    directory.GetSettings().GetHeartbeatInterval(),
 		isRegistered:         slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),

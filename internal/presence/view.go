@@ -67,6 +67,7 @@ type View struct {
 	departures        sync.Map
 	gateways          atomic.Pointer[[]*gateway] // sorted by address
 	heartbeatInterval atomic.Int64
+	coordinator       atomic.Pointer[wire.WatchingCoordinator]
 	// hasSettledLinks is set while a settled gateway lists a peer. Gateways that no peer reaches prove no absence.
 	hasSettledLinks    atomic.Bool
 	observationVersion atomic.Uint64
@@ -110,6 +111,14 @@ func newView(getCaller func(address string) link.Caller, onChange func(peerID ui
 	view.load.wake = make(chan struct{}, 1)
 	view.gateways.Store(new([]*gateway))
 	return view
+}
+
+// SetCoordinator makes each later watch name the coordinator at address. A gateway that knows that coordinator to be
+// replaced refuses the watch, so the view has no route through it.
+func (v *View) SetCoordinator(address string, directory *wire.Directory) {
+	v.coordinator.Store(&wire.WatchingCoordinator{
+		Address: address, Epoch: directory.Epoch, EpochTimeMs: directory.EpochTimeMs, DirectoryVersion: directory.Version,
+	})
 }
 
 // SetGateways replaces the set of watched gateways.

@@ -94,6 +94,7 @@ func (v *View) watchGateway(ctx context.Context, g *gateway) {
 		if g.getObservation() == observationLost {
 			timeout = max(timeout, snapshotTimeout)
 		}
+		request.Coordinator = v.coordinator.Load()
 		callCtx, cancel := context.WithTimeout(ctx, timeout)
 		response, err := wire.WatchPresence.Call(callCtx, g.caller, request)
 		cancel()

@@ -75,14 +75,16 @@ func (x ReadSegmentRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadSegmentRequest_Kind.Descriptor instead.
 func (ReadSegmentRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // WatchPresenceRequest waits up to a heartbeat interval for changes to the gateway's connected peers.
 type WatchPresenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Cursor      uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Absent unless a coordinator watches. A gateway refuses one that its directory shows to be replaced.
+	Coordinator   *WatchingCoordinator `protobuf:"bytes,3,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,82 @@ func (x *WatchPresenceRequest) GetCursor() uint64 {
 	return 0
 }
 
+func (x *WatchPresenceRequest) GetCoordinator() *WatchingCoordinator {
+	if x != nil {
+		return x.Coordinator
+	}
+	return nil
+}
+
+// WatchingCoordinator is a coordinator's advertised address, and the epoch and version of its directory.
+type WatchingCoordinator struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Address          string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Epoch            uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochTimeMs      int64                  `protobuf:"varint,3,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
+	DirectoryVersion uint64                 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WatchingCoordinator) Reset() {
+	*x = WatchingCoordinator{}
+	mi := &file_wire_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchingCoordinator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchingCoordinator) ProtoMessage() {}
+
+func (x *WatchingCoordinator) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchingCoordinator.ProtoReflect.Descriptor instead.
+func (*WatchingCoordinator) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WatchingCoordinator) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WatchingCoordinator) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WatchingCoordinator) GetEpochTimeMs() int64 {
+	if x != nil {
+		return x.EpochTimeMs
+	}
+	return 0
+}
+
+func (x *WatchingCoordinator) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
 type WatchPresenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes when the gateway starts, or finds that it was suspended.
@@ -147,7 +225,7 @@ type WatchPresenceResponse struct {
 
 func (x *WatchPresenceResponse) Reset() {
 	*x = WatchPresenceResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[1]
+	mi := &file_wire_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +237,7 @@ func (x *WatchPresenceResponse) String() string {
 func (*WatchPresenceResponse) ProtoMessage() {}
 
 func (x *WatchPresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[1]
+	mi := &file_wire_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +250,7 @@ func (x *WatchPresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPresenceResponse.ProtoReflect.Descriptor instead.
 func (*WatchPresenceResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{1}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchPresenceResponse) GetIncarnation() uint64 {
@@ -225,7 +303,7 @@ type PeerPresence struct {
 
 func (x *PeerPresence) Reset() {
 	*x = PeerPresence{}
-	mi := &file_wire_gateway_proto_msgTypes[2]
+	mi := &file_wire_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +315,7 @@ func (x *PeerPresence) String() string {
 func (*PeerPresence) ProtoMessage() {}
 
 func (x *PeerPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[2]
+	mi := &file_wire_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +328,7 @@ func (x *PeerPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPresence.ProtoReflect.Descriptor instead.
 func (*PeerPresence) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{2}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerPresence) GetPeerId() uint64 {
@@ -320,7 +398,7 @@ type CopyFilesRequest struct {
 
 func (x *CopyFilesRequest) Reset() {
 	*x = CopyFilesRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[3]
+	mi := &file_wire_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +410,7 @@ func (x *CopyFilesRequest) String() string {
 func (*CopyFilesRequest) ProtoMessage() {}
 
 func (x *CopyFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[3]
+	mi := &file_wire_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +423,7 @@ func (x *CopyFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFilesRequest.ProtoReflect.Descriptor instead.
 func (*CopyFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{3}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyFilesRequest) GetVolumeId() uint64 {
@@ -439,7 +517,7 @@ type CopyFilesResponse struct {
 
 func (x *CopyFilesResponse) Reset() {
 	*x = CopyFilesResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[4]
+	mi := &file_wire_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +529,7 @@ func (x *CopyFilesResponse) String() string {
 func (*CopyFilesResponse) ProtoMessage() {}
 
 func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[4]
+	mi := &file_wire_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +542,7 @@ func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFilesResponse.ProtoReflect.Descriptor instead.
 func (*CopyFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{4}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopyFilesResponse) GetGenerations() []byte {
@@ -521,7 +599,7 @@ type GatewayIdentity struct {
 
 func (x *GatewayIdentity) Reset() {
 	*x = GatewayIdentity{}
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +611,7 @@ func (x *GatewayIdentity) String() string {
 func (*GatewayIdentity) ProtoMessage() {}
 
 func (x *GatewayIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +624,7 @@ func (x *GatewayIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayIdentity.ProtoReflect.Descriptor instead.
 func (*GatewayIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GatewayIdentity) GetAdvertisedAddress() string {
@@ -573,7 +651,7 @@ type LastSeenRequest struct {
 
 func (x *LastSeenRequest) Reset() {
 	*x = LastSeenRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +663,7 @@ func (x *LastSeenRequest) String() string {
 func (*LastSeenRequest) ProtoMessage() {}
 
 func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +676,7 @@ func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenRequest.ProtoReflect.Descriptor instead.
 func (*LastSeenRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LastSeenRequest) GetPeerId() uint64 {
@@ -620,7 +698,7 @@ type LastSeenResponse struct {
 
 func (x *LastSeenResponse) Reset() {
 	*x = LastSeenResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +710,7 @@ func (x *LastSeenResponse) String() string {
 func (*LastSeenResponse) ProtoMessage() {}
 
 func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +723,7 @@ func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenResponse.ProtoReflect.Descriptor instead.
 func (*LastSeenResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LastSeenResponse) GetSeen() bool {
@@ -682,7 +760,7 @@ type ReadSegmentRequest struct {
 
 func (x *ReadSegmentRequest) Reset() {
 	*x = ReadSegmentRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +772,7 @@ func (x *ReadSegmentRequest) String() string {
 func (*ReadSegmentRequest) ProtoMessage() {}
 
 func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +785,7 @@ func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadSegmentRequest) GetSha256() []byte {
@@ -769,7 +847,7 @@ type ReadSegmentResponse struct {
 
 func (x *ReadSegmentResponse) Reset() {
 	*x = ReadSegmentResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[9]
+	mi := &file_wire_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +859,7 @@ func (x *ReadSegmentResponse) String() string {
 func (*ReadSegmentResponse) ProtoMessage() {}
 
 func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[9]
+	mi := &file_wire_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +872,7 @@ func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ReadSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{9}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadSegmentResponse) GetIsHashed() bool {
@@ -808,10 +886,16 @@ var File_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_wire_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/gateway.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"P\n" +
+	"\x12wire/gateway.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\x96\x01\n" +
 	"\x14WatchPresenceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xba\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12D\n" +
+	"\vcoordinator\x18\x03 \x01(\v2\".holdfast.wire.WatchingCoordinatorR\vcoordinator\"\x96\x01\n" +
+	"\x13WatchingCoordinator\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
+	"\repoch_time_ms\x18\x03 \x01(\x03R\vepochTimeMs\x12+\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\xba\x01\n" +
 	"\x15WatchPresenceResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1a\n" +
@@ -885,36 +969,38 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_gateway_proto_goTypes = []any{
 	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
 	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
-	(*WatchPresenceResponse)(nil), // 2: holdfast.wire.WatchPresenceResponse
-	(*PeerPresence)(nil),          // 3: holdfast.wire.PeerPresence
-	(*CopyFilesRequest)(nil),      // 4: holdfast.wire.CopyFilesRequest
-	(*CopyFilesResponse)(nil),     // 5: holdfast.wire.CopyFilesResponse
-	(*GatewayIdentity)(nil),       // 6: holdfast.wire.GatewayIdentity
-	(*LastSeenRequest)(nil),       // 7: holdfast.wire.LastSeenRequest
-	(*LastSeenResponse)(nil),      // 8: holdfast.wire.LastSeenResponse
-	(*ReadSegmentRequest)(nil),    // 9: holdfast.wire.ReadSegmentRequest
-	(*ReadSegmentResponse)(nil),   // 10: holdfast.wire.ReadSegmentResponse
-	nil,                           // 11: holdfast.wire.CopyFilesResponse.Sha256Entry
-	(*PeerSpec)(nil),              // 12: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 13: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 14: holdfast.wire.FileEntry
+	(*WatchingCoordinator)(nil),   // 2: holdfast.wire.WatchingCoordinator
+	(*WatchPresenceResponse)(nil), // 3: holdfast.wire.WatchPresenceResponse
+	(*PeerPresence)(nil),          // 4: holdfast.wire.PeerPresence
+	(*CopyFilesRequest)(nil),      // 5: holdfast.wire.CopyFilesRequest
+	(*CopyFilesResponse)(nil),     // 6: holdfast.wire.CopyFilesResponse
+	(*GatewayIdentity)(nil),       // 7: holdfast.wire.GatewayIdentity
+	(*LastSeenRequest)(nil),       // 8: holdfast.wire.LastSeenRequest
+	(*LastSeenResponse)(nil),      // 9: holdfast.wire.LastSeenResponse
+	(*ReadSegmentRequest)(nil),    // 10: holdfast.wire.ReadSegmentRequest
+	(*ReadSegmentResponse)(nil),   // 11: holdfast.wire.ReadSegmentResponse
+	nil,                           // 12: holdfast.wire.CopyFilesResponse.Sha256Entry
+	(*PeerSpec)(nil),              // 13: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 14: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 15: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
-	3,  // 0: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	12, // 1: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	13, // 2: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	14, // 3: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	11, // 4: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
-	0,  // 5: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	2,  // 0: holdfast.wire.WatchPresenceRequest.coordinator:type_name -> holdfast.wire.WatchingCoordinator
+	4,  // 1: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
+	13, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	14, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	15, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	12, // 5: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	0,  // 6: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -929,7 +1015,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -39,7 +41,7 @@ func TestOldDiskOfReplacedCoordinatorCausesNoRollback(t *testing.T) {
 	restoreDisk()
 	c.Require(c.StartNode("coordinator-0"))
 
-	// The successor reads the peers' positions when it starts. The replaced coordinator may not have stored its own yet.
+	// The successor reads the peers' positions when it starts. The replaced coordinator could store its own at any time.
 	var symptom error
 	_ = clustertest.Poll(20*time.Second, func() error {
 		killSuccessor()
@@ -59,5 +61,50 @@ func TestOldDiskOfReplacedCoordinatorCausesNoRollback(t *testing.T) {
 	if response := c.WaitForAnswer(0, http.MethodGet, path, nil); string(response.Body) != "content" {
 		t.Fatalf("GET %s returned %q; expected the object", path, response.Body)
 	}
-	testutil.ExpectIntermittentFailure(t, "a replaced coordinator's old disk makes its successor record a rollback", symptom)
+	c.Require(symptom)
+}
+
+// Only the peers' positions show that the old disk lacks the bucket.
+func TestReturnToReplacedCoordinatorRecordsRollback(t *testing.T) {
+	c := startCluster(t, 1)
+	oldAddress, newAddress := c.getFlag("coordinator-0", "--link-address"), c.getSpareAddress()
+	oldClusterFile, err := os.ReadFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	c.Require(c.KillNode("coordinator-0"))
+	restoreDisk := c.CopyDisks("coordinator-0")
+	c.Require(c.StartNode("coordinator-0"))
+	killSuccessor := c.startCoordinator(newAddress)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", oldAddress, newAddress)
+	c.Require(c.KillNode("coordinator-0"))
+	positionsPath := filepath.Join(c.GetNode(c.ListNodes(localcluster.RolePeer)[0]).DataDirectory, "holdfast-positions")
+	c.Require(os.RemoveAll(positionsPath))
+	c.WaitForAnswer(0, http.MethodPut, "/v1/buckets/photos", nil)
+	c.WaitUntil(func() error {
+		record, err := os.ReadFile(positionsPath)
+		if len(record) == 0 {
+			return errors.Join(err, fmt.Errorf("%s has no position", positionsPath))
+		}
+		return nil
+	})
+	killSuccessor()
+	restoreDisk()
+	c.Require(os.WriteFile(c.Manifest().ClusterFile, oldClusterFile, 0o600))
+	c.Require(c.StartNode("coordinator-0"))
+	c.WaitUntil(func() error {
+		status, err := wire.GetCoordinatorStatus.Call(t.Context(), c.GetPool().Get(oldAddress), &wire.Empty{})
+		if err == nil && (!status.HasRoster || status.GetUnreachedGatewayCount() == 0) {
+			return fmt.Errorf("coordinator %s has the status {%v}; expected that the gateway refuses it", oldAddress, status)
+		}
+		return err
+	})
+
+	c.Require(c.WipeNode("gateway-0"))
+	c.Require(c.StartNode("gateway-0"))
+	c.WaitUntil(func() error {
+		status, err := wire.GetRecoveryStatus.Call(t.Context(), c.GetPool().Get(oldAddress), &wire.ShardRequest{})
+		if err == nil && !status.History.GetMayLackNames() {
+			return fmt.Errorf("the shard's history is {%v}; expected a rollback", status.History)
+		}
+		return err
+	})
 }
