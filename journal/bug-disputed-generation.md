@@ -14,3 +14,22 @@ looked for that only among their tombstones, so it began no replacement.
 
 **Still open.** `recover` and `fsck` exit with 8 while the three are online (`TestRecoverRecordsSecondUploadThatThreeHoldersMissed`). Three lying holders produce the same evidence, and
 to record their generation would remove the honest copies. No copy is lost, and reads work.
+
+## Why `recover` cannot choose
+
+Three verified copies have each generation. Without the delete's MAC, nothing authenticates either listing, so either three may be the only honest holders. Both choices were run on patched builds, with this test's six holders:
+
+| Choice | Result | Why it is unsafe |
+| --- | --- | --- |
+| Record the later generation | No duplicate; only its three holders kept a copy | They may have forged it. |
+| Keep the earlier one, and merge the later one away | No duplicate; only the earlier one's three holders kept a copy | They may have kept deleted copies, or listed a forgotten file under an earlier number. Every copy of an acknowledged upload is then removed. |
+
+Either breaks the rule that three honest online holders keep their copies, and exiting with 0 while both stay would hide copies outside the copy limit. `TestForgedGenerationRemovesNoOtherCopy` has the same setup, and requires the duplicate.
+
+So a safe fix must leave a recorded copy on both sides. That is not shown to be impossible, but each way is a new mechanism:
+
+| Way | Obstacle |
+| --- | --- |
+| Rewrite the earlier copies | It is the failed attempt above. The later generation would need its mark before the first rewrite. |
+| Write a third generation, as an upload's [replacement](bug-refused-generation.md) does | Only a client's upload writes one. Its commit needs any three churn groups, which may be the liars', so it would have to await both sides. Not attempted. |
+| Record two live generations of a file | The file's record, lookups, slots and removal orders all assume one. Not attempted. |

@@ -19,6 +19,4 @@ sole voter, they took that for a rollback, and their `MergeDirectory` raised its
 **Limit, from the code and not reproduced.** A gateway whose directory still lists the replaced coordinator, because the replacement is unfinished or the gateway missed its end, can still reach it.
 To that gateway, it looks like a root group that started from old disks.
 
-**Still open.** The replaced coordinator leads its outdated shards, and stores their positions on the peers. If the successor restarts and reads one, it records a rollback although it lost nothing:
-`fsck` exits with 8 until `recover` runs, and a recorded rollback closes public buckets. The release ba8cc53 does not have this. `TestOldDiskOfReplacedCoordinatorCausesNoRollback` in `internal/e2e/servers` shows it.
-No fix was attempted. A position names no coordinator, so it looks like one of a lost history, and ignoring it could hide a real rollback. A fix would have to stop the replaced coordinator from leading.
+**Also found.** Its successor [recorded a false rollback](bug-replaced-coordinator-false-rollback.md).
