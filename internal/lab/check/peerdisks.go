@@ -47,9 +47,9 @@ func (t *testbed) fillPeer(name string, random *rand.Rand) (heal, error) {
 }
 
 // failReads makes one in every 1 to 8 positioned reads of a peer fail with EIO. Half of the time the peer restarts first, so
-// that the errors meet its start.
+// that the errors meet its start. If random is nil, every read fails and the peer does not restart.
 func (t *testbed) failReads(name string, random *rand.Rand) (heal, error) {
-	if t.peersWithReadErrors.Store(name, true); random.IntN(2) == 0 {
+	if t.peersWithReadErrors.Store(name, true); random != nil && random.IntN(2) == 0 {
 		if err := errors.Join(t.KillNode(name), t.StartNode(name)); err != nil {
 			return nil, err
 		}
@@ -58,9 +58,13 @@ func (t *testbed) failReads(name string, random *rand.Rand) (heal, error) {
 		return nil, err
 	}
 	const calls = "pread64,preadv2"
+	firstFailure, failureInterval := 1, 1
+	if random != nil {
+		firstFailure, failureInterval = 1+random.IntN(8), 1+random.IntN(8)
+	}
 	pid, logPath := t.findProcess(name), t.getPath("logs", name+"-strace.log")
 	tracer, err := childprocess.Start(exec.Command("strace", "--follow-forks", "--output=/dev/null", fmt.Sprint("--attach=", pid), "--trace="+calls,
-		fmt.Sprintf("--inject=%s:error=EIO:when=%d+%d", calls, 1+random.IntN(8), 1+random.IntN(8))), logPath, func(*os.ProcessState) {})
+		fmt.Sprintf("--inject=%s:error=EIO:when=%d+%d", calls, firstFailure, failureInterval)), logPath, func(*os.ProcessState) {})
 	if err != nil {
 		return nil, errors.Join(err, t.ResumeNode(name))
 	}

@@ -80,6 +80,8 @@ var (
 	smallCluster   = configuration{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
 	// In spareSlotsCluster, a repair with two reachable copies does not need the last spare slot.
 	spareSlotsCluster = configuration{Settings{Target: 3, Spare: 3, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
+	// In noSpareCluster, every file is at its limit, and has one copy more than the floor.
+	noSpareCluster = configuration{Settings{Target: 4, Spare: 0, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
 	// The heartbeats of slowHeartbeatCluster do not end a stalled connection before a read's time limit.
 	slowHeartbeatCluster = configuration{smallCluster.Settings, 6, 2, 3, 10 * time.Second, nil}
 	expiringCluster      = configuration{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: 6 * time.Second}, 6, 2, 3, shortHeartbeatInterval, nil}
@@ -91,6 +93,8 @@ var raisedLimitEdits = []SourceEdit{
 }
 
 var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/changeguard/changeguard.go", "actor == nil ||", "actor == nil || actor.IdempotencyKey != \"\" ||"}}
+
+var readErrorAsDamageEdit = SourceEdit{"internal/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"}
 
 var plantedBugs = []struct {
 	name, rule string
@@ -172,8 +176,10 @@ var plantedBugs = []struct {
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
-	{"ReadErrorIsDamage", RuleNoDeletion, smallCluster, failReadsAfterUploads, []SourceEdit{
-		{"internal/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"},
+	{"ReadErrorIsDamage", RuleNoDeletion, noSpareCluster, stopHolderAfterReadErrors, []SourceEdit{readErrorAsDamageEdit}},
+	{"MarkedHolderIsDropped", RuleNoDeletion, spareSlotsCluster, failReadsOfFullHolder, []SourceEdit{
+		readErrorAsDamageEdit,
+		{"internal/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},

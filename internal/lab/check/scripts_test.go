@@ -367,6 +367,40 @@ func failReadsAfterUploads(r *scriptedRun) {
 	}
 }
 
+// readEveryCopy reaches a failing holder too, which a gateway avoids for a client's read.
+func (r *scriptedRun) readEveryCopy() {
+	// The exit code reports the failed reads.
+	_ = runProgram(r.nodes[r.peers[0]].Command[0], "fsck", "--verify", "--cluster-file="+r.Manifest().ClusterFile)
+}
+
+// stopHolderAfterReadErrors fills a holder whose read errors have ended, and stops another. If the first one's copy were
+// still marked as damaged, the file would be below the floor, and a repair would need that slot.
+func stopHolderAfterReadErrors(r *scriptedRun) {
+	// A peer's first scrub, which clears a mark, starts within firstScrubDelay. It repeats a failed read after readRetryDelay.
+	const firstScrubDelay, readRetryDelay = time.Minute, 10 * time.Second
+	holders := r.listHolders(r.storeFiles(1)[0])
+	syncutil.Sleep(r.ctx, firstScrubDelay)
+	r.runDuring(faultReadErrors, holders[:1], r.readEveryCopy)
+	syncutil.Sleep(r.ctx, readRetryDelay)
+	r.waitForRecovery()
+	r.runDuring(faultFullPeer, holders[:1], func() {
+		r.waitForRecovery()
+		r.runDuring(faultKill, holders[1:2], r.waitForRecovery)
+	})
+}
+
+// failReadsOfFullHolder makes a repair replace a marked copy on another peer, because its own takes no write. It then runs
+// failReadsAfterUploads.
+func failReadsOfFullHolder(r *scriptedRun) {
+	holders := r.listHolders(r.storeFiles(1)[0])
+	r.runDuring(faultFullPeer, holders[:1], func() {
+		r.waitForRecovery()
+		r.runDuring(faultReadErrors, holders[:1], r.readEveryCopy)
+		r.waitForRecovery()
+	})
+	failReadsAfterUploads(r)
+}
+
 // emptyDiskOfManyFiles loses more copies than audits can find one by one.
 func emptyDiskOfManyFiles(r *scriptedRun) {
 	r.runDuring(faultEmptyDisk, r.listHolders(r.storeFiles(8 * scriptedFileCount)[0])[:1], func() {})

@@ -180,17 +180,38 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 	return ""
 }
 
-// mayBeEvictedAsUnreadable reports whether the copy's peer had read errors since start, and the file was at the limit or
-// had target other copies.
+// mayBeEvictedAsUnreadable reports whether the copy's peer had read errors since start, and a repair can have needed its
+// slot: the file was below the floor, and had no free slot but the one that the policy keeps in reserve.
 func (v *verifier) mayBeEvictedAsUnreadable(f *fileHistory, s *span, start Time) bool {
-	others := map[string]bool{}
+	if !v.hadReadErrors(s.peer, start, s.notAfter) {
+		return false
+	}
+	others, reachable := map[string]bool{}, map[string]bool{}
 	for _, other := range f.spans {
-		if other.peer != s.peer && (other.isPossible(start, s.notAfter) || v.wasDestroyed(other, altersDisk)) {
+		if other.peer == s.peer {
+			continue
+		}
+		if other.isPossible(start, s.notAfter) || v.wasDestroyed(other, altersDisk) {
 			others[other.peer] = true
 		}
+		// A copy stays marked for a while after its peer's read errors have ended.
+		if other.isCertain(start, s.notAfter) && v.wasServing(other, start, s.notAfter) && !v.mayBeForgotten(f, other, start, s.notAfter) &&
+			!v.hadReadErrors(other.peer, other.notBefore, s.notAfter) {
+			reachable[other.peer] = true
+		}
 	}
-	return len(others) >= min(v.settings.Target, v.getCopyLimit()-1) &&
-		v.hasMatchingFault(stopsService, start, s.notAfter, func(fault *Fault) bool { return fault.Kind == faultReadErrors && fault.affects(s.peer) })
+	// A peer that failed a write may keep an empty slot, which no sample shows.
+	slotCount := 0
+	for peer := range v.peers {
+		if peer == s.peer || others[peer] || v.hasFault(peer, anyOutage|refusesWrites, start, s.notAfter) {
+			slotCount++
+		}
+	}
+	return len(reachable) < v.settings.Floor && slotCount >= v.getCopyLimit()-1 && len(others) >= min(v.settings.Target, v.getCopyLimit()-1)
+}
+
+func (v *verifier) hadReadErrors(peer string, start, end Time) bool {
+	return v.hasMatchingFault(stopsService, start, end, func(f *Fault) bool { return f.Kind == faultReadErrors && f.affects(peer) })
 }
 
 // checkFloor requires that each copy beyond the first Target follows a time with fewer than Floor reachable copies.

@@ -268,6 +268,11 @@ func TestRules(t *testing.T) {
 		s.addFault(faultReadErrors, 30, 35, "p2")
 		s.setCopies(10, 33, "p2")
 	}
+	replaceUnreadableCopy := func(s *script, spare int) {
+		s.Settings.Spare = spare
+		loseUnreadableCopy(s)
+		s.setCopies(31, 999, "p3")
+	}
 	stopForLong := func(s *script, spare int, peers ...string) {
 		s.Settings.Spare, s.Settings.DepartureTimeout = spare, time.Hour
 		s.addFault(faultKill, 20, 60, peers...)
@@ -452,7 +457,7 @@ func TestRules(t *testing.T) {
 		"RepairHasNoDestination":             {"", func(s *script) { stopForLong(s, 2, "p0"); s.addFault(faultFullPeer, 15, 60, "p3", "p4", "p5", "p6") }},
 		"RepairHasNoLeader":                  {"", func(s *script) { stopForLong(s, 2, "p0"); s.addFault(faultKill, 25, 50, "c0", "c1") }},
 		"WipedCopyIsNotReplaced":             {RuleRepairProgress, func(s *script) { replaceThirdGroup(s); audit(s, 200, "p0", "p1") }},
-		"UnreadableCopyIsEvicted":            {"", func(s *script) { loseUnreadableCopy(s); s.setCopies(31, 999, "p3") }},
+		"UnreadableCopyIsEvicted":            {"", func(s *script) { replaceUnreadableCopy(s, 1) }},
 		"UnreadableCopyOfThirdGroupIsErased": {RuleNoDeletion, loseUnreadableCopy},
 		"PeersConfirmRestartedGateway":       {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill) }},
 		"RestartedPeersConfirmNoGateway": {"", func(s *script) {
@@ -484,6 +489,17 @@ func TestRules(t *testing.T) {
 		}},
 		"UnreadableCopyIsErasedBelowTarget": {RuleNoDeletion, func(s *script) {
 			s.Settings.Target, s.Settings.Spare = 5, 2
+			s.setCopies(10, 999, "p3")
+			loseUnreadableCopy(s)
+		}},
+		"UnreadableCopyIsErasedBesideFreeSlots": {RuleNoDeletion, func(s *script) { replaceUnreadableCopy(s, 3) }},
+		"UnreadableCopyIsEvictedBesideReserve":  {"", func(s *script) { replaceUnreadableCopy(s, 2) }},
+		"UnreadableCopyIsEvictedBesideEmptySlot": {"", func(s *script) {
+			replaceUnreadableCopy(s, 3)
+			s.addFault(faultReadErrors, 30, 35, "p4")
+		}},
+		"UnreadableCopyIsErasedAtFloor": {RuleNoDeletion, func(s *script) {
+			s.Settings.Target, s.Settings.Spare = 4, 0
 			s.setCopies(10, 999, "p3")
 			loseUnreadableCopy(s)
 		}},
