@@ -53,21 +53,80 @@ func TestListingsOfDamagedCopyAreComplete(t *testing.T) {
 	f.expectIncompleteListings(false)
 }
 
-func TestReadErrorOutlastsRestart(t *testing.T) {
-	f, file := newFixture(t), makeFile(1, 1, 3*chunkSize)
+// markUnreadableCopy stores a copy and leaves it marked, with a bad sector in its last chunk.
+func (f *fixture) markUnreadableCopy() testFile {
+	file := makeFile(1, 1, 2*scanSize)
 	f.storeFiles(file)
-	f.setBadSector(f.getDataOffset(file) + chunkSize + 1000)
+	f.setBadSector(f.getDataOffset(file) + 2*scanSize - 1000)
 	f.expectCode(f.verifyFile(file), link.CodeUnavailable)
 	f.runAllMaintenance()
 	f.expectInventory()
 	f.expectIncompleteListings(true)
+	return file
+}
+
+func TestReadErrorOutlastsRestart(t *testing.T) {
+	f := newFixture(t)
+	f.markUnreadableCopy()
 	f.setBadSector(-1)
 	f.restart()
-	page, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID})
-	f.expectCode(err, link.CodeOK)
+	f.expectIncompleteListings(true)
+	f.runBackgroundWork()
+	f.expectInventory(1)
+	f.expectIncompleteListings(false)
+}
+
+func TestReadErrorOutlastsReload(t *testing.T) {
+	f := newFixture(t)
+	f.markUnreadableCopy()
+	f.expectCode(f.getPack(f.volumeID).reload(), link.CodeOK)
+	f.runBackgroundWork()
+	f.expectIncompleteListings(true)
+}
+
+func TestFailedReadIsRepeatedAfterRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.markUnreadableCopy()
+		f.hasWorkers = true
+		f.restart()
+		defer f.Close()
+		time.Sleep(40 * time.Minute)
+		f.expectIncompleteListings(true)
+		time.Sleep(30 * time.Minute)
+		f.expectInventory()
+		f.expectIncompleteListings(false)
+	})
+}
+
+func TestListingsOfDamagedCopyAreCompleteAfterOneRead(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 2*scanSize)
+	f.storeFiles(file)
+	f.damageFile(file, scanSize)
+	f.expectCode(f.verifyFile(file), link.CodeCorrupt)
+	f.runBackgroundWork()
+	f.restart()
+	version := f.inventoryVersion.Load()
+	f.runBackgroundWork()
+	f.expectInventory()
+	f.expectIncompleteListings(false)
+	f.expectTrue(f.inventoryVersion.Load() > version, "the inventory version is still %d; expected a change", version)
+}
+
+func TestReadErrorOutlastsRepetitions(t *testing.T) {
 	var symptom error
-	if len(page.Files) == 0 && !page.IsIncomplete {
-		symptom = errors.New("the listing omits an intact copy, and is_incomplete is false")
-	}
-	testutil.ExpectFailure(t, "a restart forgets that a copy was only unreadable", symptom)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.markUnreadableCopy()
+		for range 2 * maxBackoffSteps {
+			time.Sleep(retryInterval << maxBackoffSteps)
+			f.runBackgroundWork()
+		}
+		f.setBadSector(-1)
+		page, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID})
+		if f.expectCode(err, link.CodeOK); len(page.Files) == 0 && !page.IsIncomplete {
+			symptom = errors.New("the listing omits an intact copy, and is_incomplete is false")
+		}
+	})
+	testutil.ExpectFailure(t, "a copy counts as damaged after the last repetition of its read", symptom)
 }

@@ -44,6 +44,7 @@ func (p *pack) load() error {
 	if p.pendingWork.needsRewrite || content.isTruncated || p.size > p.computeLiveBytes() {
 		p.noteGarbage()
 	}
+	p.scheduleMarkedCopyReads(content.fileSize)
 	if content.isCopyCurrent {
 		p.indexCopy = indexCopyState{} // Its size is unknown if it ends with invalid slots.
 	} else {

@@ -52,7 +52,7 @@ type pack struct {
 	isSalvaged bool
 	// incompleteFileSize is the size at which a reload last found the file incomplete, plus one.
 	incompleteFileSize int64
-	// readErrors has the copies whose last read met an I/O error. Maintenance reads them again.
+	// readErrors has the copies whose last read met an I/O error, or may have before the load. Maintenance reads them again.
 	readErrors  map[crypt.FileID]*readError
 	pendingWork pendingWork
 	indexCopy   indexCopyState

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/bufferpool"
@@ -13,6 +14,9 @@ import (
 
 // listPageSize is the largest number of files and tombstones in one ListFiles response.
 const listPageSize = 4096
+
+// errDamaged distinguishes wrong or missing bytes from a marked copy's I/O error, which has the same code.
+var errDamaged = errors.New("damaged")
 
 // Read returns a range of a file, shortened to the file's end, after verifying the chunks that it touches.
 // The intact ranges of a damaged copy stay readable. The result belongs to the caller.
@@ -66,7 +70,7 @@ func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byt
 		case !isDamage(err):
 			return nil, p.noteReadError(entry, span{start, int64(alignedLength)}, err)
 		case p.markDamaged(entry, err):
-			return nil, link.Errorf(link.CodeCorrupt, "file %s in volume %016x is damaged: %v", fileID, p.volumeID, err)
+			return nil, link.Errorf(link.CodeCorrupt, "file %s in volume %016x is %w: %v", fileID, p.volumeID, errDamaged, err)
 		}
 	}
 }

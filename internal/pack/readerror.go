@@ -35,6 +35,8 @@ func (b *backoff) recordFailure() {
 // readError is a range of a copy whose read met an I/O error. The pack's mu guards its backoff.
 type readError struct {
 	failedRange span
+	// isAssumed is set for a copy that was loaded with a mark, whose cause is unknown.
+	isAssumed bool
 	backoff
 }
 
@@ -66,6 +68,21 @@ func (p *pack) noteReadError(entry record, failedRange span, cause error) error 
 	return cause
 }
 
+// scheduleMarkedCopyReads has maintenance verify the marked copies that lie within fileSize. A pack does not store the cause
+// of a mark, so each counts as unreadable until a read finds it intact or damaged. It requires mu.
+func (p *pack) scheduleMarkedCopyReads(fileSize int64) {
+	for _, entry := range p.selectEntries(kindDamaged) {
+		if entry.getDataOffset()+entry.size > fileSize {
+			continue
+		}
+		if p.readErrors == nil {
+			p.readErrors = map[crypt.FileID]*readError{}
+			p.store.scheduleMaintenance(p)
+		}
+		p.readErrors[entry.fileID] = &readError{isAssumed: true}
+	}
+}
+
 func (p *pack) hasReadErrors() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -87,7 +104,10 @@ func (p *pack) retryFailedReads(ctx context.Context) (isPending bool) {
 		isFinished := p.retryRead(ctx, fileID, failed)
 		p.mu.Lock()
 		if failed.recordFailure(); isFinished {
-			delete(p.readErrors, fileID)
+			if delete(p.readErrors, fileID); failed.isAssumed && len(p.readErrors) == 0 {
+				// The inventory at the peer's connection was incomplete, and a recovery waits for the next.
+				p.store.inventoryVersion.Add(1)
+			}
 		}
 		p.mu.Unlock()
 	}
@@ -102,10 +122,12 @@ func (p *pack) retryRead(ctx context.Context, fileID crypt.FileID, failed *readE
 	if entry.kind == kindDamaged {
 		for offset := int64(0); offset < entry.size && err == nil; offset += scanSize {
 			if err = ctx.Err(); err == nil {
-				buffer, err = p.readRange(fileID, offset, scanSize, buffer)
+				if buffer, err = p.readRange(fileID, offset, scanSize, buffer); err != nil {
+					failed.failedRange = span{offset, scanSize}
+				}
 			}
 		}
-		return err == nil && p.restoreCopy(entry) || failed.failureCount > maxBackoffSteps
+		return err == nil && p.restoreCopy(entry) || failed.isAssumed && errors.Is(err, errDamaged) || failed.failureCount > maxBackoffSteps
 	}
 	if !isFileSystemError(err) {
 		return true
