@@ -12,4 +12,14 @@
 
 **Cost.** A bad sector keeps its peer awaited for about 45 minutes.
 
-**Still open.** A pack does not store why a copy is marked. After the last repetition, or the peer's restart, the copy counts as damaged until a scrub verifies it, and the recovery can end meanwhile. Storing the cause needs a new record kind, and an unbounded wait would let one bad sector keep the recovery open. `TestReadErrorOutlastsRestart` shows it. A peer of an earlier release sets no mark.
+## After a restart
+
+**Cause.** A pack does not store why a copy is marked, and a restart or a reload of the pack forgot the pending repetitions.
+
+**Fix.** A load treats each marked copy as unreadable, unless the file is too short for it. An intact one returns to the inventory, a checksum mismatch ends the wait at once, and an I/O error is repeated as before. The format is unchanged.
+
+**Tests.** `TestReadErrorOutlastsRestart`, `TestReadErrorOutlastsReload`, `TestFailedReadIsRepeatedAfterRestart`, `TestListingsOfDamagedCopyAreCompleteAfterOneRead`, `TestForgottenFileThatWasMarkedBeforeRestartIsNotAbsent`.
+
+**Cost.** Each start reads the marked copies up to their first damaged chunk, which delays the peer's other maintenance, and causes one more inventory. The 45 minutes of a bad sector start again, so a peer that never runs that long stays awaited while it has the copy.
+
+**Still open.** After the last repetition the copy counts as damaged until a scrub or a restart verifies it, and the recovery can end meanwhile. An unbounded wait would let one bad sector keep the recovery open. `TestReadErrorOutlastsRepetitions` shows it. A peer of an earlier release sets no mark.

@@ -81,7 +81,7 @@ Another model, which wrote none of them, read every change since `32061f1` to a 
 | Four `pack` tests of an old or absent index copy | They create that state explicitly. | As strict |
 | `shardleader` `TestAcknowledgementFailsUntilHoldersStoreMark` | A new name needs a mark only after a rollback, before the confirmation or during a retention. | The rule is looser, and the test is as exact. |
 | `catalog` `TestTermWithTagOfLostTermRepeatsNoGeneration` | The new term begins a minute later. | Narrower. The burst of volumes is an expected failure, and no test has a term that begins at the same time. |
-| `lab/check` exemptions for `read-errors` and `full-peer` | A copy may be evicted, or arrive late. | Each applies only with its new fault. An eviction must still keep three groups or free a needed slot, and the copy limit still applies. |
+| `lab/check` exemptions for `read-errors` and `full-peer` | A copy may be evicted, or arrive late. | Each applies only with its new fault. An eviction must still keep three groups or free a needed slot, and the copy limit still applies. That of `read-errors` was too wide, and [now requires a repair that needs the slot](bug-read-error-drops-intact-copy.md). |
 | Other changes of `lab/check`, other former expected failures, skips that now fail in CI | | As strict or stricter |
 
 Two scripts that reproduce bugs were corrected, and were only read. That of partly damaged copies is stricter: it checks that both copies are still damaged. That of the early sweep accepts 503
