@@ -78,14 +78,15 @@ func (l *changeLog) readRecentChange(key []byte) *wire.RecentChange {
 	return record
 }
 
-// recordChange notes that the change with result has changed key. endedMs is the date of the version that it ended, or zero.
-func (l *changeLog) recordChange(key []byte, result *wire.NameResult, endedMs int64) {
+// recordChange notes that change, which has result, has changed key. endedMs is the date of the version that it ended, or zero.
+func (l *changeLog) recordChange(key []byte, change *wire.ChangeName, result *wire.NameResult, endedMs int64) {
 	if l == nil {
 		return
 	}
 	record, hash := l.readRecentChange(key), sha256.Sum256(key)
 	record.Sequence = max(record.Sequence, result.FirstSequence)
 	record.ModifiedMs = max(record.ModifiedMs, endedMs)
+	record.OperationMs = max(record.OperationMs, wire.GetReferenceTime(change.OperationId))
 	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
 
@@ -107,6 +108,16 @@ func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {
 	}
 	return *change.FenceSequence < l.state.OldestSequence ||
 		slices.ContainsFunc(keys, func(key []byte) bool { return l.readRecentChange(key).Sequence > *change.FenceSequence })
+}
+
+// isChangedInSilence reports whether key has a change that began after change.SilentSinceMs. current is the key's object
+// or nil, and may be older than the log's records.
+func (l *changeLog) isChangedInSilence(key []byte, change *wire.ChangeName, current *wire.ObjectRecord) bool {
+	if change.FenceSequence == nil || change.SilentSinceMs == 0 {
+		return false
+	}
+	return l.readRecentChange(key).OperationMs > change.SilentSinceMs ||
+		len(current.GetReference()) == wire.ReferenceSize && wire.GetReferenceTime(current.Reference) > change.SilentSinceMs
 }
 
 // stampVersion dates next after every earlier version of key, and marks a second that it shares with one.

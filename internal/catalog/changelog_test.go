@@ -188,3 +188,55 @@ func TestVersionIsDatedAfterEveryEarlierOne(t *testing.T) {
 		requireDate(startMs+int64(index)+2, startMs+int64(index)+1)
 	}
 }
+
+func TestChangeOfSilentClientUndoesNoLaterChange(t *testing.T) {
+	const put, remove = wire.ChangeName_KIND_PUT, wire.ChangeName_KIND_DELETE
+	const putPart, abort = wire.ChangeName_KIND_PUT_PART, wire.ChangeName_KIND_ABORT_UPLOAD
+	const refused = wire.NameResult_STATUS_CHANGED_IN_SILENCE
+	for name, test := range map[string]struct {
+		laterKind, kind wire.ChangeName_Kind
+		condition       *wire.NameCondition
+		periodCount     int
+		expected        wire.NameResult_Status
+	}{
+		"put after delete":           {laterKind: remove, kind: put, expected: refused},
+		"creation after delete":      {laterKind: remove, kind: put, condition: &wire.NameCondition{IsAbsent: true}, expected: refused},
+		"conditional put after put":  {laterKind: put, kind: put, condition: &wire.NameCondition{EntityTag: "*"}, expected: refused},
+		"delete after put":           {laterKind: put, kind: remove, expected: refused},
+		"delete after forgotten put": {laterKind: put, kind: remove, periodCount: 3, expected: refused},
+		"part after part":            {laterKind: putPart, kind: putPart, expected: refused},
+		"abort after part":           {laterKind: putPart, kind: abort, expected: refused},
+		"delete after delete":        {laterKind: remove, kind: remove},
+		"false condition":            {laterKind: put, kind: put, condition: &wire.NameCondition{IsAbsent: true}, expected: wire.NameResult_STATUS_CONDITION_FAILED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := openFencedShard(t)
+			newChange := func(kind wire.ChangeName_Kind) *wire.ChangeName {
+				change := s.newChange(kind)
+				if kind == putPart {
+					change = s.newChange(put)
+					change.Kind, change.PartNumber = putPart, 1
+				}
+				if kind != put && kind != remove {
+					change.UploadId, change.Upload = "upload", &wire.MultipartRecord{CreatedMs: 1}
+				}
+				return change
+			}
+			s.requireStatus(newChange(wire.ChangeName_KIND_CREATE_UPLOAD), wire.NameResult_STATUS_OK)
+			laterMs := s.now.UnixMilli()
+			s.requireStatus(newChange(test.laterKind), wire.NameResult_STATUS_OK)
+			s.passPeriods(test.periodCount)
+			change := newChange(test.kind)
+			change.Condition, change.SilentSinceMs, change.RequestKey = test.condition, laterMs-1, []byte("request")
+			if s.requireStatus(change, test.expected); test.expected != refused {
+				return
+			}
+			change.SilentSinceMs = laterMs
+			s.requireStatus(change, refused) // A duplicate of the refused attempt stays refused.
+			change.Attempt++
+			if result := s.requireStatus(change, wire.NameResult_STATUS_OK); result.IsRepeated || s.readInto(makeReleasedKey(change.OperationId), &wire.FileReference{}) {
+				t.Error("the refused attempt has recorded its request key or released its reference")
+			}
+		})
+	}
+}

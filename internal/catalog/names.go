@@ -102,7 +102,8 @@ func makeUploadKey(change *wire.ChangeName) []byte {
 
 // isFinal reports whether no later attempt of a change can alter its result.
 func isFinal(result *wire.NameResult) bool {
-	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN
+	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN &&
+		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE
 }
 
 // changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
@@ -126,7 +127,11 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	case log.isOvertaken(change):
 		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_OVERTAKEN, change.Attempt
 	default:
-		if result.Status = t.changeName(change, log, result); result.Status != wire.NameResult_STATUS_OK {
+		if result.Status = t.changeName(change, log, result); !isFinal(result) {
+			result.RefusedAttempt = change.Attempt
+			break
+		}
+		if result.Status != wire.NameResult_STATUS_OK {
 			t.releaseReference(change.Object, result)
 		}
 		// A request may follow a refused put with another one, but sends one delete.
@@ -179,9 +184,12 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
 			}
 			t.write(uploadKey, upload)
-			log.recordChange(uploadKey, result, 0)
+			log.recordChange(uploadKey, change, result, 0)
 		}
 		return status
+	}
+	if hasUpload && log.isChangedInSilence(uploadKey, change, nil) {
+		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
 	if isObjectChange {
 		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
@@ -212,7 +220,11 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
 	}
-	log.recordChange(key, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
+	// Neither a new reference for an equal object nor the delete of an absent one undoes a change.
+	if !change.Condition.GetIsEqual() && (current != nil || next != nil) && log.isChangedInSilence(key, change, current) {
+		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
+	}
+	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() {
 			log.stampVersion(key, next)

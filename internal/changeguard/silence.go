@@ -28,6 +28,15 @@ func GetSilence(ctx context.Context) (start, end time.Time) {
 	return end.Add(silenceMargin - idleTime), end
 }
 
+// ProbeSilentClient calls ProbeClient after any silence. It is for a change that cannot tell the age of what it replaces, and
+// follows the read of that state.
+func ProbeSilentClient(ctx context.Context) error {
+	if start, end := GetSilence(ctx); start.Before(end) {
+		return ProbeClient(ctx)
+	}
+	return nil
+}
+
 // ProbeClient returns an error unless the client's host acknowledges a keepalive probe, and no disconnect follows. A host
 // that has reset the connection answers with another reset. A lost FIN is sent again within the time that has passed since.
 func ProbeClient(ctx context.Context) error {

@@ -73,6 +73,11 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 		if err := changeguard.CheckVersion(ctx, expected.VolumeId, expected.Generation, expected.ReferenceVersion); err != nil {
 			return false, nil, err
 		}
+		if !changeguard.NeedsVersion(ctx) {
+			if err := changeguard.ProbeSilentClient(ctx); err != nil {
+				return false, nil, err
+			}
+		}
 	}
 	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected, Pending: current.Pending})
 	if answer.GetIsRepeated() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
 	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -54,7 +55,13 @@ func (s *shard) setBucket(ctx context.Context, bucket string, record *wire.Bucke
 
 // commitBucket is setBucket in shard 0, for the one write with which a client's request takes effect. isRepeated means
 // that another attempt of the request has done so. The shard then does not have record, although isDone is set.
-func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket string, record *wire.BucketRecord) (isDone, isRepeated bool, err error) {
+// current is the record that the request has read.
+func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket string, current, record *wire.BucketRecord) (isDone, isRepeated bool, err error) {
+	if record.Version != current.Version {
+		if err := changeguard.ProbeSilentClient(ctx); err != nil {
+			return false, false, fmt.Errorf("%w: bucket %q may have changed after the request arrived, and %w; repeat the request", gateway.ErrUnavailable, bucket, err)
+		}
+	}
 	changeguard.WaitForDisconnect(ctx)
 	requestKey := changeguard.ComputeRequestKey(ctx, s.getDirectory(), action, bucket)
 	result, err := s.sendFenced(ctx, shard, func() error { return nil }, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
@@ -140,6 +147,7 @@ func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 				return err
 			}
 		}
+		current := record
 		if record.State != wire.BucketRecord_STATE_ACTIVE {
 			record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
 		}
@@ -147,7 +155,7 @@ func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 			record.CreatedMs, record.Settings = time.Now().UnixMilli(), nil
 		}
 		// An unchanged record is committed too, so that no late attempt of this request creates the bucket again.
-		switch isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "create_bucket", bucket, record); {
+		switch isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "create_bucket", bucket, current, record); {
 		case err != nil:
 			return err
 		case isDone && isNew && !isRepeated:
@@ -209,7 +217,7 @@ func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 		case errors.Is(err, ErrNoBucket):
 			// The unchanged record is committed, so that no late attempt of this request deletes a later bucket.
 			absence := err
-			if isDone, _, err = s.commitBucket(ctx, shards[0], "delete_bucket", bucket, record); isDone {
+			if isDone, _, err = s.commitBucket(ctx, shards[0], "delete_bucket", bucket, record, record); isDone {
 				err = absence
 			}
 		}
@@ -241,7 +249,7 @@ func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket strin
 	// Only a later version reactivates a shard, and this fails if shard 0 has issued one.
 	deleted, actor := makeNextVersion(deleting, wire.BucketRecord_STATE_DELETED), auth.GetActor(ctx)
 	actor.LogIntent(s.config.Logger, "delete_bucket", "bucket", bucket)
-	isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "delete_bucket", bucket, deleted)
+	isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "delete_bucket", bucket, record, deleted)
 	if isDone || err != nil {
 		actor.LogChange(s.config.Logger, "delete_bucket", err, "bucket", bucket)
 	}

@@ -149,7 +149,8 @@ func (s *Store) chooseDate(ctx context.Context) time.Time {
 }
 
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
-// precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline.
+// precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a
+// silent client.
 func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
 	object := change.Object
 	if object != nil && object.ModifiedMs == 0 {
@@ -158,7 +159,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
 		changeguard.WaitForDisconnect(ctx)
 	}
-	name, hasProbed := Name{change.Bucket, change.Key}, false
+	name, skipsProbe := Name{change.Bucket, change.Key}, precondition != nil
 	checkVersion := func() error {
 		if precondition != nil {
 			if err := precondition(); err != nil {
@@ -166,24 +167,29 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			}
 		}
 		switch condition := change.Condition; {
-		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0 || hasProbed:
+		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
 			return nil
 		case changeguard.NeedsVersion(ctx):
 			return s.CheckVersion(ctx, name)
+		case skipsProbe || s.hasCatalogVersion3():
+			return nil // From that version, the shard checks SilentSinceMs.
 		}
 		return s.checkSilence(ctx, name)
 	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-			change.Attempt, change.FenceSequence, change.Deadline = attempt, sequence, deadline
+			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, sequence, deadline, 0
+			if start, end := changeguard.GetSilence(ctx); sequence != nil && !skipsProbe && start.Before(end) {
+				change.SilentSinceMs = start.UnixMilli()
+			}
 			return s.submitChange(ctx, shard, change)
 		})
-		if errors.Is(err, errWrittenInSilence) {
+		if errors.Is(err, errWrittenInSilence) || result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
 			if err := probeClient(ctx); err != nil {
 				return nil, err
 			}
-			hasProbed, startedAt = true, time.Now()
+			skipsProbe, startedAt = true, time.Now()
 			continue
 		}
 		switch result.GetStatus() {

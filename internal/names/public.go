@@ -104,10 +104,10 @@ func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *
 		if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
 			return err
 		}
-		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
-		record.Settings = settings
+		next := makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
+		next.Settings = settings
 		auth.GetActor(ctx).LogIntent(s.config.Logger, "set_bucket", "bucket", bucket, "public_read", settings.PublicRead)
-		isDone, _, err := s.commitBucket(ctx, shards[0], fmt.Sprint("set_bucket ", settings.PublicRead, " ", settings.MaxAgeS), bucket, record)
+		isDone, _, err := s.commitBucket(ctx, shards[0], fmt.Sprint("set_bucket ", settings.PublicRead, " ", settings.MaxAgeS), bucket, record, next)
 		if !isDone && err == nil {
 			continue
 		}

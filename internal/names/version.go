@@ -12,8 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
-// errWrittenInSilence means that an object was written after its change's client may have left.
-var errWrittenInSilence = errors.New("the object was written after the request arrived")
+// errWrittenInSilence means that a key was changed after its change's client may have left.
+var errWrittenInSilence = errors.New("the key was changed after the request arrived")
 
 // CheckVersion is changeguard.CheckVersion for the name's current object, if it has one. Every unconditional change
 // calls it before its commit. An earlier call only saves the work of a change that would be refused.
@@ -44,7 +44,8 @@ func (s *Store) checkBucketVersion(ctx context.Context, bucket string, record *w
 	return changeguard.CheckVersion(ctx, fields...)
 }
 
-// checkSilence returns errWrittenInSilence, by the clock of the gateway that wrote the name's current object.
+// checkSilence returns errWrittenInSilence, by the clock of the gateway that wrote the name's current object. It
+// serves only before catalog version 3.
 func (s *Store) checkSilence(ctx context.Context, name Name) error {
 	if start, end := changeguard.GetSilence(ctx); start.After(end) {
 		return nil

@@ -220,6 +220,8 @@ const (
 	NameResult_STATUS_EXPIRED          NameResult_Status = 7
 	// Another change of the key reached the shard after fence_sequence. The gateway may send the next attempt.
 	NameResult_STATUS_OVERTAKEN NameResult_Status = 8
+	// Another change of the key began after silent_since_ms. The gateway may probe its client and send the next attempt.
+	NameResult_STATUS_CHANGED_IN_SILENCE NameResult_Status = 9
 )
 
 // Enum value maps for NameResult_Status.
@@ -234,17 +236,19 @@ var (
 		6: "STATUS_CONDITION_FAILED",
 		7: "STATUS_EXPIRED",
 		8: "STATUS_OVERTAKEN",
+		9: "STATUS_CHANGED_IN_SILENCE",
 	}
 	NameResult_Status_value = map[string]int32{
-		"STATUS_OK":               0,
-		"STATUS_BUCKET_INACTIVE":  1,
-		"STATUS_BUCKET_NOT_EMPTY": 2,
-		"STATUS_NO_OBJECT":        3,
-		"STATUS_NO_UPLOAD":        4,
-		"STATUS_NO_FILE":          5,
-		"STATUS_CONDITION_FAILED": 6,
-		"STATUS_EXPIRED":          7,
-		"STATUS_OVERTAKEN":        8,
+		"STATUS_OK":                 0,
+		"STATUS_BUCKET_INACTIVE":    1,
+		"STATUS_BUCKET_NOT_EMPTY":   2,
+		"STATUS_NO_OBJECT":          3,
+		"STATUS_NO_UPLOAD":          4,
+		"STATUS_NO_FILE":            5,
+		"STATUS_CONDITION_FAILED":   6,
+		"STATUS_EXPIRED":            7,
+		"STATUS_OVERTAKEN":          8,
+		"STATUS_CHANGED_IN_SILENCE": 9,
 	}
 )
 
@@ -1078,7 +1082,10 @@ type ChangeName struct {
 	// For a move, the reference of the version that is copied. The shard returns it to the request's other attempts.
 	SourceReference []byte `protobuf:"bytes,13,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
 	// The leader proposes the change only until then, and otherwise answers CodeAborted.
-	Deadline      *LeaderTime `protobuf:"bytes,14,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *LeaderTime `protobuf:"bytes,14,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The time from which the client may have left unnoticed, or zero. The change undoes none whose operation_id is later.
+	// It needs fence_sequence.
+	SilentSinceMs int64 `protobuf:"varint,15,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1216,13 @@ func (x *ChangeName) GetDeadline() *LeaderTime {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *ChangeName) GetSilentSinceMs() int64 {
+	if x != nil {
+		return x.SilentSinceMs
+	}
+	return 0
 }
 
 // LeaderTime is a reading of a leader's monotonic clock.
@@ -1351,7 +1365,9 @@ type RecentChange struct {
 	// The highest NameResult.first_sequence.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The latest modified_ms of a version that was replaced or deleted.
-	ModifiedMs    int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	ModifiedMs int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	// The latest time in the changes' operation IDs.
+	OperationMs   int64 `protobuf:"varint,3,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1412,13 @@ func (x *RecentChange) GetSequence() uint64 {
 func (x *RecentChange) GetModifiedMs() int64 {
 	if x != nil {
 		return x.ModifiedMs
+	}
+	return 0
+}
+
+func (x *RecentChange) GetOperationMs() int64 {
+	if x != nil {
+		return x.OperationMs
 	}
 	return 0
 }
@@ -1599,7 +1622,7 @@ type NameResult struct {
 	References []*FileReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
 	// True when the change added to NAME_TABLE_RELEASED.
 	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
-	// The latest attempt that was refused with STATUS_BUCKET_INACTIVE or STATUS_OVERTAKEN.
+	// The latest attempt that was refused with a status that allows another one.
 	RefusedAttempt uint32 `protobuf:"varint,5,opt,name=refused_attempt,json=refusedAttempt,proto3" json:"refused_attempt,omitempty"`
 	// The ChangeLog.sequence of the change's first attempt. This field and the following need the shard's ChangeLog.
 	FirstSequence uint64 `protobuf:"varint,6,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
@@ -2412,7 +2435,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xcf\x05\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xf7\x05\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2431,7 +2454,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vrequest_key\x18\f \x01(\fR\n" +
 	"requestKey\x12)\n" +
 	"\x10source_reference\x18\r \x01(\fR\x0fsourceReference\x125\n" +
-	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"}\n" +
+	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12&\n" +
+	"\x0fsilent_since_ms\x18\x0f \x01(\x03R\rsilentSinceMs\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2450,11 +2474,12 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12/\n" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
-	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"K\n" +
+	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"n\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
-	"modifiedMs\"\x84\x01\n" +
+	"modifiedMs\x12!\n" +
+	"\foperation_ms\x18\x03 \x01(\x03R\voperationMs\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +
@@ -2469,7 +2494,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf1\x05\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x90\x06\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2488,7 +2513,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10source_reference\x18\n" +
 	" \x01(\fR\x0fsourceReference\x123\n" +
 	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xd7\x01\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xf6\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2498,7 +2523,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eSTATUS_NO_FILE\x10\x05\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x06\x12\x12\n" +
 	"\x0eSTATUS_EXPIRED\x10\a\x12\x14\n" +
-	"\x10STATUS_OVERTAKEN\x10\b\"{\n" +
+	"\x10STATUS_OVERTAKEN\x10\b\x12\x1d\n" +
+	"\x19STATUS_CHANGED_IN_SILENCE\x10\t\"{\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\x12\x1b\n" +

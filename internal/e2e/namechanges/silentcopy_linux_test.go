@@ -1,24 +1,109 @@
 package namechanges
 
 import (
-	"errors"
+	"bufio"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
 func TestCopyOfSilentClientKeepsLaterDelete(t *testing.T) {
 	c, content := startCluster(t), makeContent()
 	c.putObject("source", content)
-	status, _ := c.sendOvertakenRequest("PUT "+makeObjectPath("photo")+"?copy_from="+bucket+"/source", content, minSilence, func(conn *net.TCPConn) {
+	c.requireSilenceRefusal(c.sendOvertakenRequest("PUT "+makeObjectPath("photo")+"?copy_from="+bucket+"/source", content, minSilence, func(conn *net.TCPConn) {
 		c.dropProbes(conn)
 		c.deleteObject("photo")
-	})
-	var symptom error
-	if status == http.StatusOK && c.WaitForAnswer(0, http.MethodHead, makeObjectPath("photo"), nil).StatusCode == http.StatusOK {
-		symptom = errors.New("the deleted key exists again")
+	}))
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath("photo"), nil)
+}
+
+func (c testCluster) requireSilenceRefusal(status int, body string) {
+	c.T.Helper()
+	if status != http.StatusServiceUnavailable || !strings.Contains(body, "acknowledges no probe") && !strings.Contains(body, longSilenceReason) {
+		c.T.Fatalf("the request has status %d: %s; expected 503 for the client's silence", status, body)
 	}
-	testutil.ExpectIntermittentFailure(t, "a change whose client left during an outage can undo a later one", symptom)
+}
+
+// sendSilentRequest leaves request in the socket of the second gateway, which is paused, and drops that gateway's probes.
+// It calls commitLaterChange after minSilence, resumes the gateway, and returns the answer.
+func (c testCluster) sendSilentRequest(request *http.Request, commitLaterChange func()) (status int, body string) {
+	c.T.Helper()
+	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), makeContent()) // The gateway has started completely.
+	paused := c.ListNodes(localcluster.RoleGateway)[1]
+	c.ApplyToNodes(c.PauseNode, paused)
+	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.T.Context(), "tcp", request.URL.Host)
+	c.Require(err)
+	defer conn.Close()
+	c.Require(request.Write(conn))
+	laterThan := time.Now().Add(minSilence)
+	c.WaitUntil(func() error {
+		if time.Now().Before(laterThan) {
+			return fmt.Errorf("the silence lasts until %v", laterThan)
+		}
+		return nil
+	})
+	c.dropProbes(conn.(*net.TCPConn))
+	commitLaterChange()
+	c.ApplyToNodes(c.ResumeNode, paused)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	c.Require(err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	c.Require(err)
+	return response.StatusCode, string(data)
+}
+
+func (c testCluster) newSecondGatewayRequest(method, path string) *http.Request {
+	request := httptest.NewRequest(method, c.Manifest().Gateways[1]+path, nil)
+	request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
+	return request
+}
+
+func TestSelfCopyOfSilentClientKeepsLaterMetadata(t *testing.T) {
+	c := startCluster(t)
+	c.putObject("photo", makeContent())
+	request := httptest.NewRequest(http.MethodPut, c.Manifest().S3.Endpoints[1]+"/"+bucket+"/photo", nil)
+	request.Header = http.Header{"X-Amz-Copy-Source": {bucket + "/photo"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "Content-Type": {"text/plain"}}
+	c.SignS3Request(request)
+	// A slow copy has status 200, and its error in the body.
+	_, body := c.sendSilentRequest(request, func() { c.putObject("photo", makeContent(), "Content-Type", "image/png") })
+	c.requireSilenceRefusal(http.StatusServiceUnavailable, body)
+	if contentType := c.statObject("photo").ContentType; contentType != "image/png" {
+		t.Errorf("the content type is %q; expected image/png", contentType)
+	}
+}
+
+func TestBucketDeleteOfSilentClientKeepsLaterUpload(t *testing.T) {
+	const emptyBucket = "empty"
+	c := startCluster(t)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/"+emptyBucket, nil)
+	api, uploadID := c.NewS3Client(0), new("")
+	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, "/v1/buckets/"+emptyBucket), func() {
+		c.WaitUntil(func() error {
+			created, err := api.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(emptyBucket), Key: new("video")})
+			if err == nil {
+				uploadID = created.UploadId
+			}
+			return err
+		})
+	}))
+	_, err := api.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: new(emptyBucket), Key: new("video"), UploadId: uploadID, PartNumber: new(int32(1)), Body: strings.NewReader("part"),
+	})
+	c.Require(err)
+}
+
+func TestDeleteByHashOfSilentClientKeepsLaterUpload(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, makeFilePath(content)), func() { c.Upload(content) }))
+	c.requireContent(makeFilePath(content), content)
 }
