@@ -120,10 +120,14 @@ func (l *changeLog) isChangedInSilence(key []byte, change *wire.ChangeName, curr
 		len(current.GetReference()) == wire.ReferenceSize && wire.GetReferenceTime(current.Reference) > change.SilentSinceMs
 }
 
-// stampVersion dates next after every earlier version of key, and marks a second that it shares with one.
-func (l *changeLog) stampVersion(key []byte, next *wire.ObjectRecord) {
-	earlierMs := l.readRecentChange(key).ModifiedMs
-	next.ModifiedMs, next.EarlierModifiedMs = max(next.ModifiedMs, earlierMs+1), 0
+// stampVersion dates change.Object after every earlier version of key, and marks a second that it shares with one.
+// It also records until when an earlier version may have been served.
+func (l *changeLog) stampVersion(key []byte, change *wire.ChangeName) {
+	next, earlierMs := change.Object, l.readRecentChange(key).ModifiedMs
+	next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = max(next.ModifiedMs, earlierMs+1), 0, 0
+	if earlierMs > 0 && change.ProposedMs/1000 > next.ModifiedMs/1000 {
+		next.CommittedMs = change.ProposedMs
+	}
 	if earlierMs/1000 == next.ModifiedMs/1000 {
 		next.EarlierModifiedMs = earlierMs
 	}

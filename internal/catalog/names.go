@@ -227,7 +227,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() {
-			log.stampVersion(key, next)
+			log.stampVersion(key, change)
 		}
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}

@@ -14,6 +14,9 @@ type Validators struct {
 	// EarlierModifiedMs is the latest modification time of any earlier version. It may be zero if that is in an
 	// earlier second than ModifiedMs.
 	EarlierModifiedMs int64
+	// CommittedMs is the time until which an earlier version may have been served. It may be zero if that is not in a
+	// later second than ModifiedMs.
+	CommittedMs int64
 }
 
 // Version is a record with validators.
@@ -21,11 +24,12 @@ type Version interface {
 	GetEntityTag() string
 	GetModifiedMs() int64
 	GetEarlierModifiedMs() int64
+	GetCommittedMs() int64
 }
 
 // GetValidators returns the validators of version.
 func GetValidators(version Version) Validators {
-	return Validators{version.GetEntityTag(), version.GetModifiedMs(), version.GetEarlierModifiedMs()}
+	return Validators{version.GetEntityTag(), version.GetModifiedMs(), version.GetEarlierModifiedMs(), version.GetCommittedMs()}
 }
 
 // EvaluateConditions returns 412, 304, or 0 to proceed (RFC 9110, section 13.2.2). A method other than GET and HEAD
@@ -59,13 +63,15 @@ func (v Validators) GetEffectiveRange(header http.Header) string {
 }
 
 // compareDate reports whether the resource may differ from what a client saw with the date in values. Dates have whole
-// seconds, so a date that an earlier version also had counts as modified.
+// seconds, so a date that an earlier version also had counts as modified. Any date other than Last-Modified is the
+// client's own time, at which an earlier version was served unless it follows the commit.
 func (v Validators) compareDate(values []string) (isModified, isKnown bool) {
 	if len(values) != 1 || v.ModifiedMs == 0 {
 		return false, false
 	}
 	date, err := http.ParseTime(values[0])
-	return v.ModifiedMs/1000 > date.Unix() || v.EarlierModifiedMs/1000 >= date.Unix(), err == nil
+	isBeforeCommit := v.ModifiedMs/1000 != date.Unix() && max(v.ModifiedMs, v.CommittedMs)/1000 >= date.Unix()
+	return isBeforeCommit || v.EarlierModifiedMs/1000 >= date.Unix(), err == nil
 }
 
 // matchesEntityTag reports whether the lines of an If-Match or If-None-Match header match. A comma between quotation

@@ -57,6 +57,19 @@ func TestDateOfEarlierVersionCountsAsModified(t *testing.T) {
 	}
 }
 
+func TestDateBeforeCommitCountsAsModified(t *testing.T) {
+	validators := Validators{EntityTag: "a", ModifiedMs: 100_500, CommittedMs: 107_500}
+	for seconds, isModified := range map[int64]bool{99: true, 100: false, 101: true, 107: true, 108: false} {
+		date := []string{formatDate(seconds)}
+		if status := validators.EvaluateConditions(http.Header{"If-Modified-Since": date}, ""); (status == 0) != isModified {
+			t.Errorf("If-Modified-Since of second %d has status %d", seconds, status)
+		}
+		if status := validators.EvaluateConditions(http.Header{"If-Unmodified-Since": date}, ""); (status == 412) != isModified {
+			t.Errorf("If-Unmodified-Since of second %d has status %d", seconds, status)
+		}
+	}
+}
+
 func FuzzEntityTagLists(f *testing.F) {
 	for _, value := range []string{`"tag"`, `W/"tag", "`, `"a,tag,b"`, "*", ",,", "tag"} {
 		f.Add(value)

@@ -16,7 +16,7 @@ import (
 // newCopyChange returns the change that gives the content and attributes of original a new version at destination.
 func newCopyChange(destination Name, original *Object, condition *Condition) *wire.ChangeName {
 	next := proto.CloneOf(original)
-	next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs = "", nil, 0, 0
+	next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = "", nil, 0, 0, 0
 	return newPutChange(destination, next, condition)
 }
 

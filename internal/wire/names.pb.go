@@ -445,7 +445,9 @@ type ObjectRecord struct {
 	// The latest modified_ms of the key's earlier versions, if that is not in an earlier second. The shard's leader sets it.
 	EarlierModifiedMs int64 `protobuf:"varint,14,opt,name=earlier_modified_ms,json=earlierModifiedMs,proto3" json:"earlier_modified_ms,omitempty"`
 	// Set for a part that was copied from the upload's own key, if the upload sets no header that the source lacks.
-	IsSelfCopy    bool `protobuf:"varint,15,opt,name=is_self_copy,json=isSelfCopy,proto3" json:"is_self_copy,omitempty"`
+	IsSelfCopy bool `protobuf:"varint,15,opt,name=is_self_copy,json=isSelfCopy,proto3" json:"is_self_copy,omitempty"`
+	// The time of the commit, if the key had an earlier version and that time is in a later second than modified_ms.
+	CommittedMs   int64 `protobuf:"varint,16,opt,name=committed_ms,json=committedMs,proto3" json:"committed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *ObjectRecord) GetIsSelfCopy() bool {
 		return x.IsSelfCopy
 	}
 	return false
+}
+
+func (x *ObjectRecord) GetCommittedMs() int64 {
+	if x != nil {
+		return x.CommittedMs
+	}
+	return 0
 }
 
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
@@ -1086,6 +1095,8 @@ type ChangeName struct {
 	// The time from which the client may have left unnoticed, or zero. The change undoes none whose operation_id is later.
 	// It needs fence_sequence.
 	SilentSinceMs int64 `protobuf:"varint,15,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
+	// The leader's clock just before it proposes the change. The leader sets it in a change with fence_sequence.
+	ProposedMs    int64 `protobuf:"varint,16,opt,name=proposed_ms,json=proposedMs,proto3" json:"proposed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1232,13 @@ func (x *ChangeName) GetDeadline() *LeaderTime {
 func (x *ChangeName) GetSilentSinceMs() int64 {
 	if x != nil {
 		return x.SilentSinceMs
+	}
+	return 0
+}
+
+func (x *ChangeName) GetProposedMs() int64 {
+	if x != nil {
+		return x.ProposedMs
 	}
 	return 0
 }
@@ -2379,7 +2397,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eBucketSettings\x12\x1f\n" +
 	"\vpublic_read\x18\x01 \x01(\bR\n" +
 	"publicRead\x12\x1a\n" +
-	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\x93\x04\n" +
+	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xb6\x04\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -2400,7 +2418,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11completion_digest\x18\r \x01(\fR\x10completionDigest\x12.\n" +
 	"\x13earlier_modified_ms\x18\x0e \x01(\x03R\x11earlierModifiedMs\x12 \n" +
 	"\fis_self_copy\x18\x0f \x01(\bR\n" +
-	"isSelfCopy\"8\n" +
+	"isSelfCopy\x12!\n" +
+	"\fcommitted_ms\x18\x10 \x01(\x03R\vcommittedMs\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
@@ -2435,7 +2454,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xf7\x05\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x98\x06\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2455,7 +2474,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"requestKey\x12)\n" +
 	"\x10source_reference\x18\r \x01(\fR\x0fsourceReference\x125\n" +
 	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12&\n" +
-	"\x0fsilent_since_ms\x18\x0f \x01(\x03R\rsilentSinceMs\"}\n" +
+	"\x0fsilent_since_ms\x18\x0f \x01(\x03R\rsilentSinceMs\x12\x1f\n" +
+	"\vproposed_ms\x18\x10 \x01(\x03R\n" +
+	"proposedMs\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 // waitForNextSecond separates two events for HTTP dates, which have whole seconds.
@@ -23,17 +21,25 @@ func (c testCluster) waitForNextSecond() {
 }
 
 func TestDateDuringOverwritePrecedesNewVersion(t *testing.T) {
-	c, content := startCluster(t), makeContent()
-	c.putObject("video", content)
-	c.waitForNextSecond()
-	upload := c.prepareUpload(c.NewS3Client(0), "video", makeContent())
-	c.waitForNextSecond()
-	date := time.Now().UTC().Format(http.TimeFormat)
-	c.requireContent(makeObjectPath("video"), content)
-	c.Require(upload.sendCompletion())
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodGet, makeObjectPath("video"), nil, "If-Modified-Since", date).StatusCode == http.StatusNotModified {
-		symptom = errors.New("the date of the earlier version's download gets 304")
+	c := startCluster(t)
+	// The leader commits the name of an absent key in a batch.
+	for key, isDeleted := range map[string]bool{"replaced": false, "deleted": true} {
+		c.runSubtest(key, func(c testCluster) {
+			path, content := makeObjectPath(key), makeContent()
+			c.putObject(key, content)
+			c.waitForNextSecond()
+			upload := c.prepareUpload(c.NewS3Client(0), key, makeContent())
+			c.waitForNextSecond()
+			date := time.Now().UTC().Format(http.TimeFormat)
+			if c.requireContent(path, content); isDeleted {
+				c.deleteObject(key)
+			}
+			c.Require(upload.sendCompletion())
+			c.RequireStatus(http.StatusPreconditionFailed, http.MethodGet, path, nil, "If-Unmodified-Since", date)
+			lastModified := c.RequireStatus(http.StatusOK, http.MethodGet, path, nil, "If-Modified-Since", date).Header.Get("Last-Modified")
+			c.RequireStatus(http.StatusNotModified, http.MethodGet, path, nil, "If-Modified-Since", lastModified)
+			c.waitForNextSecond()
+			c.RequireStatus(http.StatusNotModified, http.MethodGet, path, nil, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
+		})
 	}
-	testutil.ExpectFailure(t, "a version is dated by the start of its upload", symptom)
 }
