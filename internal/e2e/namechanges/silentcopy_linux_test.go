@@ -75,7 +75,9 @@ func TestSelfCopyOfSilentClientKeepsLaterMetadata(t *testing.T) {
 	request.Header = http.Header{"X-Amz-Copy-Source": {bucket + "/photo"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "Content-Type": {"text/plain"}}
 	c.SignS3Request(request)
 	// A slow copy has status 200, and its error in the body.
-	_, body := c.sendSilentRequest(request, func() { c.putObject("photo", makeContent(), "Content-Type", "image/png") })
+	_, body := c.sendSilentRequest(request, func() {
+		c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), makeContent(), "Content-Type", "image/png")
+	})
 	c.requireSilenceRefusal(http.StatusServiceUnavailable, body)
 	if contentType := c.statObject("photo").ContentType; contentType != "image/png" {
 		t.Errorf("the content type is %q; expected image/png", contentType)
@@ -104,6 +106,8 @@ func TestBucketDeleteOfSilentClientKeepsLaterUpload(t *testing.T) {
 
 func TestDeleteByHashOfSilentClientKeepsLaterUpload(t *testing.T) {
 	c, content := startCluster(t), makeContent()
-	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, makeFilePath(content)), func() { c.Upload(content) }))
+	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, makeFilePath(content)), func() {
+		c.WaitForAnswer(0, http.MethodPut, makeFilePath(content), content)
+	}))
 	c.requireContent(makeFilePath(content), content)
 }
