@@ -2,6 +2,8 @@ package namechanges
 
 import (
 	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestCopyOfSilentClientKeepsLaterDelete(t *testing.T) {
@@ -26,9 +29,13 @@ func TestCopyOfSilentClientKeepsLaterDelete(t *testing.T) {
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath("photo"), nil)
 }
 
+func isSilenceRefusal(body string) bool {
+	return strings.Contains(body, "acknowledges no probe") || strings.Contains(body, longSilenceReason)
+}
+
 func (c testCluster) requireSilenceRefusal(status int, body string) {
 	c.T.Helper()
-	if status != http.StatusServiceUnavailable || !strings.Contains(body, "acknowledges no probe") && !strings.Contains(body, longSilenceReason) {
+	if status != http.StatusServiceUnavailable || !isSilenceRefusal(body) {
 		c.T.Fatalf("the request has status %d: %s; expected 503 for the client's silence", status, body)
 	}
 }
@@ -62,8 +69,8 @@ func (c testCluster) sendSilentRequest(request *http.Request, commitLaterChange 
 	return response.StatusCode, string(data)
 }
 
-func (c testCluster) newSecondGatewayRequest(method, path string) *http.Request {
-	request := httptest.NewRequest(method, c.Manifest().Gateways[1]+path, nil)
+func (c testCluster) newSecondGatewayRequest(method, path string, body io.Reader) *http.Request {
+	request := httptest.NewRequest(method, c.Manifest().Gateways[1]+path, body)
 	request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
 	return request
 }
@@ -78,7 +85,9 @@ func TestSelfCopyOfSilentClientKeepsLaterMetadata(t *testing.T) {
 	_, body := c.sendSilentRequest(request, func() {
 		c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), makeContent(), "Content-Type", "image/png")
 	})
-	c.requireSilenceRefusal(http.StatusServiceUnavailable, body)
+	if !isSilenceRefusal(body) {
+		t.Errorf("the answer is %s; expected a refusal for the client's silence", body)
+	}
 	if contentType := c.statObject("photo").ContentType; contentType != "image/png" {
 		t.Errorf("the content type is %q; expected image/png", contentType)
 	}
@@ -89,7 +98,7 @@ func TestBucketDeleteOfSilentClientKeepsLaterUpload(t *testing.T) {
 	c := startCluster(t)
 	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/"+emptyBucket, nil)
 	api, uploadID := c.NewS3Client(0), new("")
-	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, "/v1/buckets/"+emptyBucket), func() {
+	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, "/v1/buckets/"+emptyBucket, nil), func() {
 		c.WaitUntil(func() error {
 			created, err := api.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(emptyBucket), Key: new("video")})
 			if err == nil {
@@ -106,8 +115,23 @@ func TestBucketDeleteOfSilentClientKeepsLaterUpload(t *testing.T) {
 
 func TestDeleteByHashOfSilentClientKeepsLaterUpload(t *testing.T) {
 	c, content := startCluster(t), makeContent()
-	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, makeFilePath(content)), func() {
-		c.WaitForAnswer(0, http.MethodPut, makeFilePath(content), content)
+	c.Upload(content)
+	c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodDelete, makeFilePath(content), nil), func() {
+		c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/files", content)
 	}))
 	c.requireContent(makeFilePath(content), content)
+}
+
+func TestUploadByHashOfSilentClientKeepsLaterDelete(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	c.Upload(content)
+	c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodPut, "/v1/files", bytes.NewReader(content)), func() {
+		// The paused gateway cannot confirm the delete.
+		c.RequireStatus(http.StatusAccepted, http.MethodDelete, makeFilePath(content), nil)
+	})
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodHead, makeFilePath(content), nil).StatusCode == http.StatusOK {
+		symptom = errors.New("the deleted file exists again")
+	}
+	testutil.ExpectIntermittentFailure(t, "an upload by hash whose client left during an outage can undo a later delete", symptom)
 }
