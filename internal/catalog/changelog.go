@@ -175,40 +175,46 @@ func (l *changeLog) recordRequest(requestKey []byte, result *wire.NameResult) {
 	}
 }
 
-// isUndoneUpload reports whether file has lost the reference that an upload by hash gave it.
-func isUndoneUpload(file *catalogpb.FileRecord) bool {
-	return file.State != catalogpb.FileRecord_STATE_COMMITTED || !file.HasHashReference
+// isUndoneUpload reports whether file was deleted, or has lost the reference that an upload by hash gave it. first is the
+// upload's record, which has References only for a name.
+func isUndoneUpload(first *wire.NameResult, file *catalogpb.FileRecord) bool {
+	return file.State != catalogpb.FileRecord_STATE_COMMITTED || len(first.References) == 0 && !file.HasHashReference
 }
 
-// IsRepeatedUpload reports whether an upload by hash with requestKey has succeeded, and was then undone by a delete.
+// IsRepeatedUpload reports whether an upload with requestKey has succeeded, and was then undone by a delete.
 func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, error) {
 	state := &wire.ChangeLog{}
 	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); err != nil || !hasLog || len(requestKey) == 0 {
 		return false, err
 	}
 	for _, period := range []uint64{state.Period, state.Period - 1} {
-		if isRecorded, err := readRecord(reader, makePeriodKey(prefixRequest, period, requestKey), &wire.NameResult{}); err != nil {
+		first := &wire.NameResult{}
+		if isRecorded, err := readRecord(reader, makePeriodKey(prefixRequest, period, requestKey), first); err != nil {
 			return false, err
 		} else if isRecorded {
 			file, err := ReadFile(reader, fileID)
-			return err == nil && isUndoneUpload(file), err
+			return err == nil && isUndoneUpload(first, file), err
 		}
 	}
 	return false, nil
 }
 
-// commitUploadOnce keeps a further attempt of an upload by hash from undoing a delete.
+// commitUploadOnce keeps a further attempt of an upload from undoing a delete.
 func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Result {
 	if len(command.RequestKey) == 0 {
 		return t.commitUpload(command)
 	}
 	log := t.openChangeLog(true)
-	if first := log.findRequest(command.RequestKey); first != nil && isUndoneUpload(t.readFile(command.FileId)) {
+	if first := log.findRequest(command.RequestKey); first != nil && isUndoneUpload(first, t.readFile(command.FileId)) {
 		return Result{Name: first}
 	}
 	result := t.commitUpload(command)
 	if result.Err == nil {
-		log.recordRequest(command.RequestKey, &wire.NameResult{})
+		record := &wire.NameResult{}
+		if len(command.Reference) > 0 {
+			record.References = []*wire.FileReference{{Reference: command.Reference}}
+		}
+		log.recordRequest(command.RequestKey, record)
 	}
 	return result
 }

@@ -32,12 +32,18 @@ const (
 // errGenerationChanged means that the upload's generation was aborted or deleted, so its copies count for nothing.
 var errGenerationChanged = link.Errorf(link.CodeAborted, "the upload's generation was replaced")
 
-// errStoredByEarlierAttempt means that the upload's request has succeeded already, and its file was deleted since.
-var errStoredByEarlierAttempt = errors.New("an earlier attempt of the request stored the file")
+// ErrStoredByEarlierAttempt means that an upload with the same request key was committed, and its file was deleted since.
+var ErrStoredByEarlierAttempt = errors.New("an earlier attempt of the request stored the file")
 
 // Store writes an upload to peers and commits it with a reference, which is empty for an upload by hash.
 // created is false if the content was already stored.
 func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (created bool, err error) {
+	return g.StoreOnce(ctx, upload, reference, nil)
+}
+
+// StoreOnce is Store, but with a reference and a requestKey it can fail with ErrStoredByEarlierAttempt. It has then
+// committed nothing. An upload by hash computes its own key.
+func (g *Gateway) StoreOnce(ctx context.Context, upload *Upload, reference, requestKey []byte) (created bool, err error) {
 	if upload.isClosed.Load() {
 		return false, errors.New("upload is closed")
 	}
@@ -52,16 +58,16 @@ func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (
 		sealer := newSealer(upload, id)
 		for range 1 + maxUploadRestarts {
 			session := newUploadSession(shard, id, upload.Size)
-			session.sealer = sealer
+			session.sealer, session.requestKey = sealer, requestKey
 			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
 				break
 			}
 		}
 	}
-	if errors.Is(err, auth.ErrInvalidCredential) {
+	if errors.Is(err, auth.ErrInvalidCredential) || len(reference) > 0 && errors.Is(err, ErrStoredByEarlierAttempt) {
 		return false, err
 	}
-	if err != nil && !errors.Is(err, errStoredByEarlierAttempt) {
+	if err != nil && !errors.Is(err, ErrStoredByEarlierAttempt) {
 		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		// The cause is flattened so that the error matches ErrRefused alone.
 		return false, fmt.Errorf("%w: %s", ErrRefused, err.Error())
@@ -85,7 +91,7 @@ type uploadSession struct {
 	// Store sets sealer, which has the body. Confirm sets comparison instead, and its session only reads.
 	sealer     *sealer
 	comparison *proofComparison
-	// requestKey is set for an upload by hash. Each intent carries it, so that a late attempt gets no targets.
+	// Each intent carries requestKey, which may be nil, so that a late attempt gets no targets.
 	requestKey []byte
 
 	// volumeID, file and isKnown are set by the first BeginUpload.
@@ -167,8 +173,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	if len(reference) == 0 {
-		request.RequestKey = s.requestKey
+	if request.RequestKey = s.requestKey; len(reference) == 0 {
 		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
 			return false, err
 		}
@@ -179,7 +184,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
 	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
 	if result.GetCommitUpload().GetIsRepeated() {
-		return false, errStoredByEarlierAttempt
+		return false, ErrStoredByEarlierAttempt
 	}
 	if err != nil {
 		return false, err
@@ -207,7 +212,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 	case err != nil || s.sharedAppend != nil:
 		return err
 	case result.CommitUpload.GetIsRepeated():
-		return errStoredByEarlierAttempt
+		return ErrStoredByEarlierAttempt
 	case result.BeginUpload == nil:
 		return s.requestTargets(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // replacedReferenceTimeout bounds the delay of a committed write while the shard of the file that it replaced is down.
 const replacedReferenceTimeout = 2 * time.Second
+
+// maxKeyedUploads bounds the failed attempts of one request that a write steps over. Its later uploads have no key.
+const maxKeyedUploads = maxAttempts / 2
 
 // objectWrite gives a key, or a part of an upload, its content. Every operation that reports such content as stored
 // ends with writeObject, so each has committed a reference of its own, even to a name that was there already: after a
@@ -58,10 +62,22 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	} else {
 		s.setRequestKey(ctx, write.change, write.source)
 	}
-	for range maxAttempts {
+	uploadKey := deriveUploadKey(write.change.RequestKey)
+	for attempt := range maxAttempts {
+		if attempt == maxKeyedUploads {
+			uploadKey = nil
+		}
 		change, err := s.planChange(ctx, shard, write)
 		if err == nil {
-			err = s.addReference(ctx, shard, change.Object, write.upload)
+			err = s.addReference(ctx, shard, change.Object, write.upload, uploadKey)
+		}
+		if errors.Is(err, gateway.ErrStoredByEarlierAttempt) {
+			// That attempt has either committed the name, or failed and released its file.
+			if result, err := s.findEarlierResult(ctx, shard, change); !errors.Is(err, ErrConditionFailed) {
+				return result.GetObject(), result, err
+			}
+			uploadKey = deriveUploadKey(uploadKey)
+			continue
 		}
 		if err != nil {
 			return nil, nil, err
@@ -76,6 +92,24 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 	}
 	return nil, nil, newContentionError(name)
+}
+
+// deriveUploadKey returns the request key under which the file's shard records a write's upload. key is that of the
+// change, that of an upload which got no name, or nil.
+func deriveUploadKey(key []byte) []byte {
+	if key == nil {
+		return nil
+	}
+	digest := sha256.Sum256(key)
+	return digest[:]
+}
+
+// findEarlierResult returns the result of the attempt that has committed change, or else ErrConditionFailed. It sends
+// the change with a condition that is always false, because a shard looks up the request key first.
+func (s *Store) findEarlierResult(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	query := proto.CloneOf(change)
+	query.Condition = &Condition{Reference: query.Object.Reference}
+	return s.commitChange(ctx, shard, query, nil)
 }
 
 // removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the
@@ -119,7 +153,8 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 }
 
 // addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
-func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload) error {
+// uploadKey comes from deriveUploadKey.
+func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) error {
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil {
 		entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
@@ -131,7 +166,7 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 		}
 		return err
 	}
-	_, err := s.config.Files.Store(ctx, upload, object.Reference)
+	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
 	if errors.Is(err, gateway.ErrRefused) {
 		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
 	}
@@ -147,7 +182,7 @@ func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, objec
 		return nil
 	}
 	defer s.cancelChange(nameShard, object.FileId, object.Reference)
-	err := s.addReference(ctx, nameShard, object, nil)
+	err := s.addReference(ctx, nameShard, object, nil, nil)
 	if errors.Is(err, gateway.ErrNotFound) {
 		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
 	}

@@ -740,7 +740,8 @@ type CommitUploadRequest struct {
 	Placements []uint32 `protobuf:"varint,5,rep,packed,name=placements,proto3" json:"placements,omitempty"`
 	// Identifies the name that will refer to the file; empty for an upload by hash.
 	Reference []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	// For an upload by hash, as in ChangeName. It needs catalog version 3.
+	// As in ChangeName, but a further attempt changes nothing only while the file is deleted or, for an upload by hash, lacks
+	// that reference. It needs catalog version 3.
 	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

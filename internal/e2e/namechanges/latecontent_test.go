@@ -3,14 +3,20 @@
 package namechanges
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
 )
 
-// A put by name commits its file before the name's shard recognizes the idempotency key.
+// A put by name commits its file before its name, so the file's shard must recognize the idempotency key too.
 func TestLateAttemptOfPutByNameRevivesNoDeletedFile(t *testing.T) {
 	const attemptCount = 20
 	c, content := startCluster(t), makeContent()
@@ -22,7 +28,11 @@ func TestLateAttemptOfPutByNameRevivesNoDeletedFile(t *testing.T) {
 	go func() {
 		var err error
 		for index := 0; index < attemptCount && err == nil; index++ {
-			_, err = c.SendRequest(0, http.MethodPut, makeObjectPath("photo"), content, "Idempotency-Key", "first")
+			var response clustertest.Response
+			response, err = c.SendRequest(0, http.MethodPut, makeObjectPath("photo"), content, "Idempotency-Key", "first")
+			if err == nil && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
+				err = fmt.Errorf("the late attempt has status %d: %s; expected 200", response.StatusCode, response.Body)
+			}
 		}
 		results <- err
 	}()
@@ -35,5 +45,32 @@ func TestLateAttemptOfPutByNameRevivesNoDeletedFile(t *testing.T) {
 	c.Require(<-results)
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath("photo"), nil)
 	c.waitForDeletion(content)
-	testutil.ExpectIntermittentFailure(t, "a late attempt of a put by name stores its content until its reference is released", symptom)
+	c.Require(symptom)
+	c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), content, "Idempotency-Key", "first")
+}
+
+// Each refused attempt has stored and released the file, as one does that fails before the commit of its name.
+func TestRetryOfPutWhoseFileWasReleasedStoresIt(t *testing.T) {
+	c := startCluster(t)
+	for _, refusalCount := range []int{1, 3, 20} {
+		key, content, api := fmt.Sprint("photo-", refusalCount), makeContent(), c.NewS3Client(0)
+		sendPut := func() error {
+			_, err := api.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: bytes.NewReader(content), IfNoneMatch: new("*")},
+				s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", key)))
+			return err
+		}
+		c.putObject(key, makeContent())
+		for range refusalCount {
+			c.WaitUntil(func() error {
+				if err := sendPut(); err == nil || !strings.Contains(err.Error(), "PreconditionFailed") {
+					return errors.Join(errors.New("expected PreconditionFailed"), err)
+				}
+				return nil
+			})
+			c.waitForDeletion(content)
+		}
+		c.deleteObject(key)
+		c.WaitUntil(sendPut)
+		c.requireContent(makeObjectPath(key), content)
+	}
 }
