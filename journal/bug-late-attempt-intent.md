@@ -18,14 +18,19 @@ begins again, and answers as the first attempt did.
 
 **Cost.** Up to four more local reads on the leader for each intent of an upload by hash. No format or message changes.
 
-## What remains: a put by name
+## A put by name
 
-A search for the same mistake found it in puts by name. They commit their file before the name's shard recognizes the key, so a late attempt stores deleted content again, and it is served
-by hash until the gateway has released that reference. The name does not change. `TestLateAttemptOfPutByNameRevivesNoDeletedFile` showed that in 20 of 20 runs, and is marked as expected to fail.
+A search for the same mistake found it in puts by name. They commit their file before the name's shard recognizes the key, so a late attempt stored deleted content again, and it was served
+by hash until the gateway had released that reference. The name did not change.
 
-No fix was built. Two were considered:
+**Fix.** The intent and the commit of a name's or a part's upload carry a key too, and the file's shard refuses them if it has that key and the file is deleted. It cannot tell a deleted name from an attempt that failed
+after its upload, so the gateway then asks the name's shard. If that has the request's result, the gateway answers with it. Otherwise it uploads under the hash of the refused key, which every other attempt reaches in the same way.
+After 16 such steps it uploads without a key.
 
-- **Ask the name's shard first, and skip the upload.** The other attempt can still succeed, and both deletes follow, between that question and the upload. And if the key's record
-  expires before the change is applied, the name gets no file.
-- **Check the key in the file's shard, as above.** That shard cannot tell a deleted name from a first attempt that failed after its upload, whose retry must store the file. It would have to record the key, and the gateway
-  then ask the name's shard. That could work, but changes the state machine and both shards' part in every put.
+**Rejected.** Asking the name's shard before every upload costs a round trip, and the other attempt and both deletes can still fall between that question and the upload.
+
+**Tests.** `TestLateAttemptOfPutByNameRevivesNoDeletedFile` fails without the fix. `TestRetryOfPutWhoseFileWasReleasedStoresIt` covers the retries that must store the file.
+
+**Cost.** Each put by name leaves one more record for one to two hours, and makes the local reads above. A retry takes two more calls for each earlier attempt whose file was released.
+
+**What remains.** A late attempt that finds its file still stored adds a reference, and releases it after the name's shard has answered. A delete in between ends the file only then.

@@ -1,13 +1,19 @@
-# The check for a silent client misses three changes
+A search found the same gap in conditional changes, parts, aborts, the other changes of a bucket, and a delete by hash.
 
-**Found by** a model tester, who paused a gateway with boto3's requests in its sockets, and dropped its S3 port's packets. 15 s after boto3 gave up, the gateway resumed and undid later changes.
+**Fix.** A change that may undo one from its client's silence first probes that client.
 
-| Abandoned request | Effect | Cause |
-| --- | --- | --- |
-| A copy onto itself | Replaces a later upload's type and metadata | `Copy` names the current reference, so `sendUntilFinal` skips `checkSilence`. |
-| A copy | Revives a deleted key | `checkSilence` passes for an absent key. |
-| DeleteBucket | Aborts a later multipart upload | `deleteVersion` has no such check. |
+- **Names, parts and multipart uploads.** The change carries the start of the silence. The shard compares it with the latest operation time of the keys that its fence covers, which
+  deletes set too. It refuses the attempt if the condition holds and the change would have an effect. The gateway then probes, and sends the next attempt.
+- **Buckets, and a delete by hash that names no version.** These have no such time and are normally quick, so the gateway probes after any silence, once it has read what they replace.
 
-**Open.** No fix was tried. Left to try: probe a client after any silence, in `checkRequest`, whatever its change replaces. That delays every slow change.
+**Rejected.** A probe after any silence for every change would refuse each upload that takes over 9 s to reach its peers.
 
-**Test.** `TestCopyOfSilentClientKeepsLaterDelete`, expected to fail, shows the second row.
+**Tests.** `TestCopyOfSilentClientKeepsLaterDelete`, `TestSelfCopyOfSilentClientKeepsLaterMetadata`, `TestBucketDeleteOfSilentClientKeepsLaterUpload` and
+`TestDeleteByHashOfSilentClientKeepsLaterUpload` each fail without the fix. `TestChangeOfSilentClientUndoesNoLaterChange` has the shard's cases. The test of a copy onto itself failed once on a loaded
+machine: its client acknowledged the response's keepalive spaces, and so was not silent. It now starts again in that case.
+
+**Cost.** A change of a bucket, or such a delete by hash, that has lasted over 250 ms takes twice as long plus a second, and gets 503 after 9 s. Creating a deleted bucket that had settings therefore takes
+5.4 s instead of 2.2 s. A slow change of a name pays the same after a concurrent delete, or if a gateway whose clock is ahead has changed the key. Messages gain one field and one status, and `RecentChange` one field.
+
+**What remains.** An upload by hash has no such check, and revives a file that was deleted in its client's silence: `TestUploadByHashOfSilentClientKeepsLaterDelete`, expected to fail. No fix was tried. Left to try:
+record the time of a delete in the file's shard, and refuse the intent and the commit as above. A shard also forgets a delete or a part after one to two hours, so a longer pause can still undo one.

@@ -78,12 +78,19 @@ func (c testCluster) newSecondGatewayRequest(method, path string, body io.Reader
 func TestSelfCopyOfSilentClientKeepsLaterMetadata(t *testing.T) {
 	c := startCluster(t)
 	c.putObject("photo", makeContent())
-	request := httptest.NewRequest(http.MethodPut, c.Manifest().S3.Endpoints[1]+"/"+bucket+"/photo", nil)
-	request.Header = http.Header{"X-Amz-Copy-Source": {bucket + "/photo"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "Content-Type": {"text/plain"}}
-	c.SignS3Request(request)
-	// A slow copy has status 200, and its error in the body.
-	_, body := c.sendSilentRequest(request, func() {
-		c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), makeContent(), "Content-Type", "image/png")
+	var body string
+	c.WaitUntil(func() error {
+		request := httptest.NewRequest(http.MethodPut, c.Manifest().S3.Endpoints[1]+"/"+bucket+"/photo", nil)
+		request.Header = http.Header{"X-Amz-Copy-Source": {bucket + "/photo"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "Content-Type": {"text/plain"}}
+		c.SignS3Request(request)
+		_, body = c.sendSilentRequest(request, func() {
+			c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("photo"), makeContent(), "Content-Type", "image/png")
+		})
+		// On a loaded machine the copy lasts until the gateway sends spaces, which dropProbes does not drop.
+		if strings.Contains(body, " <CopyObjectResult") {
+			return errors.New("the client was not silent, because it acknowledged a keepalive space")
+		}
+		return nil
 	})
 	if !isSilenceRefusal(body) {
 		t.Errorf("the answer is %s; expected a refusal for the client's silence", body)
