@@ -15,6 +15,9 @@ import (
 // recoverVolume decides the unknown generations that a command lists. It changes nothing that was acknowledged
 // since the rollback, and repeating it changes nothing.
 func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Result {
+	if wire.GetVolumeShard(command.VolumeId) != t.meta.Shard && len(command.UnconfirmedFiles) > 0 && t.hasCatalogVersion3() {
+		return t.recordWrongShardCopies(command)
+	}
 	if !isRecoverable(t.meta, command.VolumeId) {
 		return reject(link.CodeInvalid, "volume %016x is not from an earlier term of shard %d", command.VolumeId, t.meta.Shard)
 	}

@@ -37,6 +37,7 @@ const (
 // copyJob is one CopyFiles request.
 type copyJob struct {
 	gateway *Gateway
+	// shard is nil while recovery verifies a volume of a shard that a restore has left out.
 	shard   *shard
 	request *wire.CopyFilesRequest
 	// abort ends the job when the destination fails.
@@ -61,7 +62,10 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 	}
 	shardIndex := wire.GetVolumeShard(request.VolumeId)
-	if int(shardIndex) >= len(shards) {
+	var volumeShard *shard
+	if int(shardIndex) < len(shards) {
+		volumeShard = shards[shardIndex]
+	} else if request.DestinationPeerId != 0 {
 		return nil, link.Errorf(link.CodeInvalid, "volume_id %016x names shard %d; the cluster has %d", request.VolumeId, shardIndex, len(shards))
 	}
 	if len(request.SourcePeerIds) == 0 {
@@ -71,7 +75,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	defer cancel()
 	defer context.AfterFunc(g.ctx, cancel)()
 	job := &copyJob{
-		gateway: g, shard: shards[shardIndex], request: request, abort: cancel, digests: map[uint64][]byte{},
+		gateway: g, shard: volumeShard, request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
 	}
 	if request.DestinationPeerId != 0 {
@@ -261,7 +265,9 @@ func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file
 		}
 		failure = cmp.Or(failure, err)
 		if fetch.IsDamaged(err) {
-			j.shard.reports.addReport(classifyDamage(err), copyKey{j.request.VolumeId, file.Generation, peerID}, 0)
+			if j.shard != nil {
+				j.shard.reports.addReport(classifyDamage(err), copyKey{j.request.VolumeId, file.Generation, peerID}, 0)
+			}
 		}
 		switch link.GetCode(err) {
 		case link.CodeUnavailable:

@@ -300,8 +300,10 @@ func (r *recovery) recoverVolumes(ctx context.Context, volumeIDs []uint64, merge
 func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDuplicates bool) (report RecoveryReport, err error) {
 	shard, shardCount := wire.GetVolumeShard(volumeID), r.directory.Settings.ShardCount
 	if shard >= shardCount {
-		report.WrongShardFiles = int64(len(r.collectEvidence(ctx, volumeID).classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.MinCopies).candidates))
-		return report, ctx.Err()
+		listed := r.collectEvidence(ctx, volumeID)
+		result := listed.classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.MinCopies)
+		report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates))
+		return report, r.recordWrongShardFiles(ctx, volumeID, listed, slices.Concat(result.candidates, result.unconfirmed))
 	}
 	state, err := wire.GetRecoveryState.Call(ctx, r.getShardLeader(shard), &wire.VolumeRequest{Shard: shard, VolumeId: volumeID})
 	if err != nil || len(state.Unknown)+len(state.Inherited) == 0 {
@@ -311,6 +313,11 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	listed.inheritMarks(seqset.Set(state.Unknown))
 	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.MinCopies)
 	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
+	wrongShardClaims := slices.DeleteFunc(slices.Concat(result.candidates, result.unconfirmed), func(c claim) bool { return !isInWrongShard(c) })
+	// The digests are by generation, so a false claim's must not pass for those of the volume's other claims.
+	if err := r.recordWrongShardFiles(ctx, volumeID, &evidence{witnesses: listed.witnesses, digests: map[uint64][]byte{}}, wrongShardClaims); err != nil {
+		return report, err
+	}
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
 	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
 	undecided := seqset.Set(state.Unknown).Union(seqset.Set(state.Inherited))

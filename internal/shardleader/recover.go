@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
@@ -54,10 +56,15 @@ func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (s
 		return nil, err
 	}
 	status = &wire.RecoveryStatus{History: l.Shard.GetMeta().History, UnrecordedCopyCounts: l.history.countUnrecordedCopies()}
-	if status.History.GetMayLackFiles() {
+	if err = l.countWrongShardCopies(status.UnrecordedCopyCounts); err == nil && status.History.GetMayLackFiles() {
 		status.AwaitedPeerCount, err = l.countAwaitedPeers(nil)
 	}
 	return status, err
+}
+
+func (l *Leader) countWrongShardCopies(counts map[uint64]int64) error {
+	shard := l.Shard.GetMeta().Shard
+	return l.Group.View(func(reader pebble.Reader) error { return catalog.CountWrongShardCopies(reader, shard, counts) })
 }
 
 // FinishRecovery records the end of a run of holdfast recover, and the peers that it listed.

@@ -76,6 +76,13 @@ func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
 	progress := &wire.RecoveryProgress{RollbackTimeMs: history.RollbackTimeMs, InventoriedPeerIds: slices.Sorted(maps.Keys(h.cleanPeerIDs))}
 	clear(h.cleanPeerIDs)
 	h.evidenceMutex.Unlock()
+	if len(progress.InventoriedPeerIds) > 0 {
+		// After a change of the shard count, this shard's files can be in volumes that its inventories do not cover.
+		counts := map[uint64]int64{}
+		if err := h.countWrongShardCopies(counts); err != nil || len(counts) > 0 {
+			progress.InventoriedPeerIds = nil
+		}
+	}
 	// Before holdfast recover, the roster may lack the peers that joined in the lost history.
 	if !history.MayLackNames {
 		awaitedCount, err := h.countAwaitedPeers(progress.InventoriedPeerIds)

@@ -1,0 +1,54 @@
+package catalog
+
+// After a restore with another shard count, a file's copies can be in a volume that its shard cannot record. The shard
+// keeps them as unconfirmed copies, so that the file is not called absent, and gateways search the peers for it.
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// maxCountedWrongShardFiles bounds the work of CountWrongShardCopies.
+const maxCountedWrongShardFiles = 4096
+
+var errCountComplete = errors.New("the count has reached its limit")
+
+// recordWrongShardCopies keeps a file's record of a volume of this shard, because an upload can recover only that.
+func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeRequest) Result {
+	for _, entry := range command.UnconfirmedFiles {
+		earlier := &wire.RecoverVolumeRequest{}
+		isRecoverable := t.read(makeIDKey(prefixUnrecorded, entry.FileId), earlier) && wire.GetVolumeShard(earlier.VolumeId) == t.meta.Shard
+		if !isRecoverable && t.readFile(entry.FileId).State != catalogpb.FileRecord_STATE_COMMITTED {
+			t.recordUnconfirmedCopy(command, entry)
+		}
+	}
+	return Result{Recovery: &wire.RecoverVolumeResponse{}}
+}
+
+// CountWrongShardCopies adds to counts, by peer ID, the copies in other shards' volumes of files that are not committed.
+func CountWrongShardCopies(reader pebble.Reader, shard uint32, counts map[uint64]int64) error {
+	fileCount := 0
+	err := scanRecords(reader, prefixUnrecorded, func(key []byte, record *wire.RecoverVolumeRequest) error {
+		if wire.GetVolumeShard(record.VolumeId) == shard {
+			return nil
+		}
+		if file, err := ReadFile(reader, key[1:]); err != nil || file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			return err
+		}
+		for _, copies := range record.Copies {
+			counts[copies.PeerId]++
+		}
+		if fileCount++; fileCount == maxCountedWrongShardFiles {
+			return errCountComplete
+		}
+		return nil
+	})
+	if errors.Is(err, errCountComplete) {
+		return nil
+	}
+	return err
+}

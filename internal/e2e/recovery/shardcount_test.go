@@ -1,0 +1,146 @@
+//go:build unix
+
+package recovery
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// restoreShardCount runs restore and recover. It returns the new Authorization header once every shard's recovery has ended.
+func (c testCluster) restoreShardCount(shardCount string) (authorization string) {
+	c.T.Helper()
+	c.wipeCoordinators()
+	var credential struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", shardCount, "--target", "6")
+	c.WaitUntil(func() error {
+		var recovery operator.RecoveryReport
+		var check operator.CheckReport
+		flags := []string{"--json", "--cluster-file", c.Manifest().ClusterFile}
+		// A gateway restarts when it learns the shard count, which can fail either command.
+		_ = json.Unmarshal(c.RunCommand(append([]string{"recover"}, flags...)...).Output, &recovery)
+		err := json.Unmarshal(c.RunCommand(append([]string{"fsck"}, flags...)...).Output, &check)
+		if err == nil && (recovery.PeersListed != 6 || recovery.PeersFailed+recovery.UnverifiedFiles+check.RecoveringShards > 0) {
+			err = fmt.Errorf("recover reported %+v and fsck %+v; expected a finished recovery from six peers", recovery, check)
+		}
+		return err
+	})
+	return "Bearer " + credential.Token
+}
+
+func (c testCluster) uploadToShard(shard, shardCount uint32) clustertest.File {
+	for {
+		file, _ := c.uploadToAll(clustertest.MakeContent(100))
+		fileID, err := hex.DecodeString(file.FileID)
+		if c.Require(err); wire.GetFileShard([32]byte(fileID), shardCount) == shard {
+			return file
+		}
+	}
+}
+
+func (c testCluster) waitForFinalStatus(method, path string, body []byte, authorization string) (status int) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(0, method, path, body, "Authorization", authorization)
+		if status = response.StatusCode; err == nil && (status == http.StatusServiceUnavailable || status == http.StatusAccepted) {
+			err = fmt.Errorf("%s %s has status %d", method, path, status)
+		}
+		return err
+	})
+	return status
+}
+
+func TestFileOfWrongShardIsNotAbsent(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostCount     uint32
+		restoredCount string
+	}{"fewer shards": {2, "1"}, "more shards": {1, "2"}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = test.lostCount })
+			deleted, uploaded := c.uploadToShard(1, 2), c.uploadToShard(1, 2)
+			authorization := c.restoreShardCount(test.restoredCount)
+			requireStatus := func(expected int, method, path string, body []byte) {
+				t.Helper()
+				if status := c.waitForFinalStatus(method, path, body, authorization); status != expected {
+					t.Fatalf("%s %s has status %d; expected %d", method, path, status, expected)
+				}
+			}
+			requireStatus(http.StatusOK, http.MethodGet, getFilePath(deleted), nil)
+			requireStatus(http.StatusOK, http.MethodGet, getFilePath(uploaded), nil)
+			var check operator.CheckReport
+			if c.RequireOperatorCommand(cliutil.ExitDegraded, &check, "fsck"); check.UnrecordedCopies == 0 {
+				t.Fatalf("fsck reported %+v; expected unrecorded copies", check)
+			}
+
+			requireStatus(http.StatusCreated, http.MethodPut, "/v1/files", deleted.Content)
+			requireStatus(http.StatusNoContent, http.MethodDelete, getFilePath(deleted), nil)
+			requireStatus(http.StatusCreated, http.MethodPut, "/v1/files", uploaded.Content)
+			c.runRecover(cliutil.ExitDegraded)
+			if _ = json.Unmarshal(c.RunCommand("fsck", "--json", "--cluster-file", c.Manifest().ClusterFile).Output, &check); test.lostCount == 2 && check.UnrecordedCopies != 0 {
+				t.Fatalf("fsck reported %+v; expected no unrecorded copy after the uploads", check)
+			}
+			requireStatus(http.StatusNotFound, http.MethodGet, getFilePath(deleted), nil)
+			requireStatus(http.StatusOK, http.MethodGet, getFilePath(uploaded)+"/copies", nil)
+
+			// The second upload is in a wrong shard after the correction.
+			authorization = c.restoreShardCount(fmt.Sprint(test.lostCount))
+			requireStatus(http.StatusOK, http.MethodGet, getFilePath(uploaded), nil)
+		})
+	}
+}
+
+// runOfflineHolderScenario returns the status of a wrong shard's file whose holders return only after recover.
+func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool) (status int) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Settings.ShardCount, options.Settings.Target = 2, 3
+	})
+	file := c.uploadToShard(1, 2)
+	holders := c.WaitForHolders(file, "online", 3)
+	c.ApplyToNodes(c.KillNode, holders...)
+	if hasOnlineFile {
+		c.waitForRunningPeers()
+		c.uploadToShard(1, 2)
+	}
+	c.wipeCoordinators()
+	var credential struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", "1", "--target", "3")
+	c.WaitUntil(func() error {
+		var report operator.RecoveryReport
+		err := json.Unmarshal(c.RunCommand("recover", "--json", "--cluster-file", c.Manifest().ClusterFile).Output, &report)
+		if err == nil && (report.PeersListed != 3 || report.PeersFailed != 0 || report.AwaitedPeers != 3) {
+			err = fmt.Errorf("recover reported %+v; expected three listed and three awaited peers", report)
+		}
+		return err
+	})
+	c.ApplyToNodes(c.StartNode, holders...)
+	// The recovery ends within a sweep of the holders' inventories, if it ends.
+	for deadline := time.Now().Add(8 * time.Second); status != http.StatusNotFound && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		status = c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, "Bearer "+credential.Token)
+	}
+	return status
+}
+
+func TestReturningHolderOfWrongShardEndsNoRecovery(t *testing.T) {
+	if status := runOfflineHolderScenario(t, true); status != http.StatusOK {
+		t.Fatalf("the file has status %d; expected 200", status)
+	}
+}
+
+func TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent(t *testing.T) {
+	var symptom error
+	if status := runOfflineHolderScenario(t, false); status != http.StatusOK {
+		symptom = fmt.Errorf("the file has status %d", status)
+	}
+	testutil.ExpectIntermittentFailure(t, "a file of a wrong shard answers 404 if recover verified no such file", symptom)
+}
