@@ -180,6 +180,21 @@ func TestReadOnlyDiskServesItsReadableCopies(t *testing.T) {
 	})
 }
 
+func TestReadOnlyDiskFailsRemovalProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRunningFixture(t)
+		f.storeFiles(makeFile(1, 1, 100))
+		f.failOperations(syscall.EROFS, "create", "write", "sync", "sync-directory", "rename", "remove", "punch")
+		f.restart()
+		f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID}), link.CodeUnavailable)
+
+		f.disk.setIntercept(nil)
+		time.Sleep(2 * syncProbeInterval)
+		f.probeServing()
+		f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID}), link.CodeOK)
+	})
+}
+
 func TestUnreadableReadOnlyDiskIsFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, file := newRunningFixture(t), makeFile(1, 1, 100)

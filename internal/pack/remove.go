@@ -30,6 +30,10 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 		}
 	}
 	if len(files) == 0 {
+		// A leader sends an empty order before it commits an eviction, which this store could not carry out.
+		if s.isReadOnly.Load() {
+			return link.Errorf(link.CodeUnavailable, "disk is read-only, so no copy of volume %016x can be removed", volumeID)
+		}
 		return nil
 	}
 	if err := s.beginRequest(); err != nil {
