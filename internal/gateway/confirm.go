@@ -90,7 +90,7 @@ func (s *uploadSession) acknowledgeFile(ctx context.Context) error {
 	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
 	_, err := callLeader(ctx, s.shard, wire.AcknowledgeFile, request)
 	switch {
-	case link.GetCode(err) == link.CodeNotFound:
+	case link.GetCode(err) == link.CodeNotFound, link.GetCode(err) == link.CodeAborted:
 		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

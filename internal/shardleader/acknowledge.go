@@ -102,6 +102,9 @@ func (g markingGroup) storeMarks(ctx context.Context, marks []catalog.PendingMar
 	for volumeID, marks := range byVolume {
 		volumes.Go(func() error {
 			peerIDs := g.sendMarks(ctx, volumeID, marks)
+			if ctx.Err() == nil {
+				g.leader.recordMarkResults(volumeID, peerIDs, g.checkMarks(marks, markedPeers{volumeID: peerIDs}) == nil)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			marked[volumeID] = peerIDs
@@ -213,10 +216,11 @@ func (l *Leader) AcknowledgeFile(ctx context.Context, request *wire.GenerationRe
 		// The number is on record, but the request that committed it may have failed to store the marks.
 		marks := []catalog.PendingMark{catalog.MakePendingMark(file, wire.AcknowledgementGroups)}
 		marked, err := l.marks.storeMarks(ctx, marks)
-		return &wire.Empty{}, cmp.Or(err, l.marks.checkMarks(marks, marked), l.Group.ConfirmLeadership(ctx))
+		markErr := l.classifyMarkError(l.marks.checkMarks(marks, marked), file.VolumeId, file.Generation)
+		return &wire.Empty{}, cmp.Or(err, markErr, l.Group.ConfirmLeadership(ctx))
 	}
 	_, err = catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AcknowledgeFile{AcknowledgeFile: request}})
-	return &wire.Empty{}, err
+	return &wire.Empty{}, l.classifyMarkError(err, request.VolumeId, request.Generation)
 }
 
 // raiseShardVersion makes the shard apply the rules of catalog version 3, once every replica implements them. The

@@ -87,6 +87,8 @@ type Leader struct {
 	status        atomic.Pointer[wire.ShardStatus]
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
+	// markFailures has the IDs of the peers that have made an acknowledgement fail, and have been part of none since.
+	markFailures sync.Map
 	// hashDeletes has the references, as strings, and the uploadKeys that are being removed for a delete by hash.
 	hashDeletes sync.Map
 	// replacements merges the evictions that uploads of one file wait for.

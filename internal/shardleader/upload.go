@@ -207,7 +207,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{CommitUpload: commit}}
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil {
-			return nil, result.Err
+			return nil, l.classifyMarkError(result.Err, request.VolumeId, request.Generation)
 		}
 		if result.Name.GetIsRepeated() {
 			// The generation stays pending until its timeout.
