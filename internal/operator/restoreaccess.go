@@ -34,8 +34,26 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 		merged.Settings.RaiseCopyCounts(answer.GetSettings())
 		merged.EpochTimeMs = advanceEpochTime(merged.EpochTimeMs, answer.GetEpochTimeMs())
 	}
+	if backup != nil {
+		removeGateways(merged, backup.Directory, answers)
+	}
 	merged.AssignRegistrationIDs(directory, 0)
 	return merged
+}
+
+// removeGateways repeats the removals that followed the backup. Deletes have not awaited those gateways since, and only
+// a directory that lacks them makes them stop serving. A directory of a later epoch can lack a gateway that was never removed.
+func removeGateways(merged, saved *wire.Directory, answers []*wire.Directory) {
+	latest := saved
+	for _, answer := range answers {
+		if isLaterDirectory(answer, latest) {
+			latest = answer
+		}
+	}
+	if latest == saved || latest.Epoch != saved.Epoch {
+		return
+	}
+	merged.GatewayAddresses = slices.DeleteFunc(merged.GatewayAddresses, func(address string) bool { return !slices.Contains(latest.GatewayAddresses, address) })
 }
 
 // isLaterDirectory reports whether answer may have changes that saved lacks. Only versions of one epoch are comparable.
