@@ -187,3 +187,16 @@ func selectObjects(ctx context.Context, archive *client.Client, name client.Name
 	}
 	return selected, err
 }
+
+// checkNoPrefix refuses a key that is a prefix too. Once a recursive command has removed the key, its rerun would
+// select the prefix.
+func checkNoPrefix(ctx context.Context, archive *client.Client, name client.Name) error {
+	prefix := makePrefix(name)
+	for _, err := range archive.ListObjects(ctx, prefix) {
+		if err == nil {
+			err = cliutil.UsageErrorf("%v is both a key and a prefix; pass %v for the prefix, or omit --recursive for the key", name, prefix)
+		}
+		return err
+	}
+	return nil
+}

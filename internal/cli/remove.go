@@ -66,6 +66,9 @@ func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 		return cliutil.UsageErrorf("%s is no SHA-256 or BUCKET/KEY; pass --recursive for every key of a bucket", run.arguments[0])
 	}
 	selected, err := selectObjects(ctx, run.archive, name, f.isRecursive)
+	if err == nil && f.isRecursive && !selected.isPrefix {
+		err = checkNoPrefix(ctx, run.archive, name)
+	}
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}

@@ -55,6 +55,8 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 				selected, err = remaining, listErr
 			}
 		}
+	} else if err == nil && isRecursive && !selected.isPrefix && run.command.Name() == "mv" {
+		err = checkNoPrefix(ctx, run.archive, source)
 	}
 	if err != nil {
 		return err
@@ -84,13 +86,14 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 		if target == source {
 			return cliutil.UsageErrorf("the destination of %v is the source's own name; write the source as %v", object.Name, makePrefix(source))
 		}
-		// The marker of an empty directory has no counterpart at the top of a bucket.
-		if target.Key != "" || object.Size > 0 {
-			tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-				_, err := copyObject(run.archive, ctx, object, target, options)
-				return false, transfer.ExplainConflict(err)
-			}})
+		if target.Key == "" && object.Size == 0 {
+			run.batch.RecordIgnored(object.String(), "marker", "a directory's marker has no counterpart at the top of a bucket, so it stays")
+			continue
 		}
+		tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+			_, err := copyObject(run.archive, ctx, object, target, options)
+			return false, transfer.ExplainConflict(err)
+		}})
 	}
 	return run.runTasks(ctx, tasks, verb, destination.String())
 }

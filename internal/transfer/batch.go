@@ -107,7 +107,8 @@ func NewBatch(archive *client.Client, options Options) *Batch {
 	return &Batch{archive: archive, options: options, startedAt: time.Now(), log: options.Log, summary: Summary{Failed: []Problem{}, Ignored: []Problem{}}}
 }
 
-func (b *Batch) recordIgnored(path, code, reason string) {
+// RecordIgnored adds path to the summary as a file that the batch leaves out.
+func (b *Batch) RecordIgnored(path, code, reason string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.summary.Ignored = append(b.summary.Ignored, Problem{path, code, reason})

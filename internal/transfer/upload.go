@@ -45,11 +45,11 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 			case info.IsDir():
 				walk(localPath, name.Key+"/")
 			case info.Mode()&fs.ModeSymlink != 0:
-				b.recordIgnored(localPath, "symlink", "it is a symbolic link")
+				b.RecordIgnored(localPath, "symlink", "it is a symbolic link")
 			case !info.Mode().IsRegular():
-				b.recordIgnored(localPath, "special", "it is a device, pipe or socket")
+				b.RecordIgnored(localPath, "special", "it is a device, pipe or socket")
 			case isPartialName(entry.Name()):
-				b.recordIgnored(localPath, "partial", "it is an unfinished download")
+				b.RecordIgnored(localPath, "partial", "it is an unfinished download")
 			default:
 				tasks = append(tasks, b.makeFileTask(localPath, info.Size(), name, storedObjects[name.Key]))
 			}

@@ -200,3 +200,26 @@ func TestClosedOutputLeavesNoSpoolFile(t *testing.T) {
 		t.Errorf("the temporary directory has %v (%v)", entries, err)
 	}
 }
+
+func TestRecursiveRemovalRefusesKeyThatIsAlsoPrefix(t *testing.T) {
+	c := startCluster(t, "album", "album/photo", "single")
+	for range 2 {
+		c.RequireCommand(cliutil.ExitUsage, "rm", "-r", "family/album")
+		c.RequireCommand(cliutil.ExitUsage, "mv", "-r", "family/album", "family/moved")
+	}
+	c.expectObject("family/album", "album")
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "family/album")
+	c.RequireCommand(cliutil.ExitUsage, "rm", "family/album")
+	c.expectObject("family/album/photo", "album/photo")
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "-r", "family/single")
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, objectsPath+"single", nil)
+}
+
+func TestMoveToTopOfBucketReportsMarker(t *testing.T) {
+	c := startCluster(t, "album/photo")
+	c.RequireStatus(http.StatusOK, http.MethodPut, objectsPath+"album/", []byte{})
+	if result := c.RunCommand("mv", "-r", "family/album/", "other/"); result.ExitCode != cliutil.ExitSuccess || !strings.Contains(result.Log, "ignored family/album/") {
+		t.Errorf("mv has exit code %d and the log %q; expected success, and the marker as ignored", result.ExitCode, result.Log)
+	}
+	c.expectObject("other/photo", "album/photo")
+}
