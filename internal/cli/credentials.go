@@ -70,8 +70,13 @@ func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun
 			return err
 		}
 	}
-	if _, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCredential: credential}); err != nil {
+	directory, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCredential: credential})
+	if err != nil {
 		return err
+	}
+	// A failure would make a script create a second credential.
+	if pending := run.SpreadRevocations(ctx, directory, ""); len(pending) > 0 {
+		run.command.PrintErrf("the gateways %v have not confirmed the credential, and refuse it until they reach another server\n", pending)
 	}
 	return printCredential(run, credential)
 }
