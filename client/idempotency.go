@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 )
 
 type idempotencyContextKey struct{}
@@ -21,6 +22,8 @@ const (
 	// maxVersionCount is the number of versions that a change names, of which a move needs two. If other writers have
 	// replaced them in time, it omits ReplacesHeader, because it might never pass.
 	maxVersionCount = 4
+	// maxRenewalCount bounds the versions that differ from a named one only in their time. The change then fails.
+	maxRenewalCount = 16
 )
 
 // changeState is shared by the attempts of one change, which do not overlap.
@@ -28,6 +31,7 @@ type changeState struct {
 	idempotencyKey string
 	version        string
 	versionCount   int
+	renewalCount   int
 }
 
 // withIdempotencyKey returns a context whose requests are attempts of one change, of which the archive applies only one.
@@ -60,8 +64,15 @@ func (c *changeState) adoptVersion(err error) bool {
 	if c == nil || !ok || response.Version == "" || c.versionCount > maxVersionCount {
 		return false
 	}
+	switch state, _, _ := strings.Cut(response.Version, "."); {
+	case !strings.Contains(c.version, state+"."):
+		c.versionCount++
+	case c.renewalCount == maxRenewalCount:
+		return false
+	default:
+		c.renewalCount++
+	}
 	c.version += ", " + response.Version
-	c.versionCount++
 	return true
 }
 

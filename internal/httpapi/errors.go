@@ -33,6 +33,7 @@ var errorStatuses = []struct {
 	{names.ErrBucketNotEmpty, http.StatusConflict, "conflict"},
 	{names.ErrConditionFailed, http.StatusConflict, "conflict"},
 	{names.ErrOtherContent, http.StatusConflict, "conflict"},
+	{names.ErrOtherMetadata, http.StatusConflict, "conflict"},
 	{names.ErrInvalidBucket, http.StatusBadRequest, "invalid_name"},
 	{names.ErrInvalidKey, http.StatusBadRequest, "invalid_name"},
 	{names.ErrKeyTooLong, http.StatusBadRequest, "invalid_name"},

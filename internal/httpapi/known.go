@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/names"
 	"github.com/selwyn-commons/holdfast/internal/wire"
@@ -64,7 +65,8 @@ func (h *Handler) serveMetadataUpdate(current exchange) (int, error) {
 			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %x", current.name, object.Sha256, expectedHash)
 		}
 		names.SetHeaders(object, attributes.Headers)
-		return nil
+		// Copy replaces only the version with this reference.
+		return changeguard.CheckVersion(current.ctx, object.Reference)
 	})
 	if err != nil {
 		return 0, err

@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -83,7 +85,13 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 		}
 		write := objectWrite{change: newCopyChange(destination, object, nil), source: source}
 		if !options.MayOverwrite {
-			write.checkExisting = refuseOtherContent(destination, object.Sha256)
+			write.checkExisting = func(existing *Object) error {
+				err := refuseOtherContent(destination, object.Sha256)(existing)
+				if err == nil && options.IsMove && existing != nil {
+					return checkMovedHeaders(destination, existing, object)
+				}
+				return err
+			}
 		}
 		if options.IsMove {
 			if err := checkMovedVersion(ctx, object.Reference); err != nil {
@@ -102,13 +110,24 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 		return copied, err
 	}
 	err = s.deleteName(ctx, source, &Condition{Reference: sourceReference}, func() error {
-		return s.checkMoveDestination(ctx, source, destination, sourceReference)
+		// The user of a client that gave up may rely on the source, and remove the destination.
+		return cmp.Or(s.checkMoveDestination(ctx, source, destination, sourceReference), changeguard.CheckRecentVersion(ctx, sourceReference))
 	})
 	// A source that was written meanwhile stays, as if that write had followed the move.
 	if errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged) {
 		err = nil
 	}
 	return copied, err
+}
+
+// checkMovedHeaders refuses a move that would discard a header of source, because an existing destination keeps its own.
+func checkMovedHeaders(destination Name, existing, source *Object) error {
+	for _, header := range source.Headers {
+		if GetHeader(existing, header.Name) != string(header.Value) {
+			return fmt.Errorf("%v %w: its %s differs from the source's", destination, ErrOtherMetadata, header.Name)
+		}
+	}
+	return nil
 }
 
 var errDestinationChanged = fmt.Errorf("%w: the destination was deleted or replaced during the move", ErrConditionFailed)

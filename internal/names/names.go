@@ -55,6 +55,7 @@ var (
 	ErrInvalidPart     = errors.New("invalid part")
 	ErrConditionFailed = errors.New("the condition is false")
 	ErrOtherContent    = errors.New("exists with different content")
+	ErrOtherMetadata   = errors.New("exists with different metadata")
 )
 
 const (

@@ -75,7 +75,7 @@ func checkMovedVersion(ctx context.Context, reference []byte) error {
 	if !changeguard.NeedsVersion(ctx) && isWrittenInSilence(ctx, reference) {
 		return probeClient(ctx)
 	}
-	return changeguard.CheckVersion(ctx, reference)
+	return changeguard.CheckRecentVersion(ctx, reference)
 }
 
 // readReference returns nil if the name has no object, and with an error.

@@ -90,6 +90,19 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 				func() { c.putObject(key, content) }, func() { c.requireContent(makeObjectPath(key), content) })
 		})
 	}
+	c.runSubtest("metadata", func(c testCluster) {
+		content := makeContent()
+		c.runWithHeldRequest(func(archive *client.Client) error {
+			object := c.statObject("metadata")
+			object.ContentType = "text/abandoned"
+			_, err := archive.UpdateObject(ctx, object)
+			return err
+		}, func() { c.putObject("metadata", content, "Content-Type", "image/png") }, func() {
+			if contentType := c.statObject("metadata").ContentType; contentType != "image/png" {
+				c.T.Errorf("the content type is %q; expected image/png", contentType)
+			}
+		})
+	})
 	c.runSubtest("delete-by-hash", func(c testCluster) {
 		content := makeContent()
 		hash := c.Upload(content).Hash

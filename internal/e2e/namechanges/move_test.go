@@ -4,8 +4,15 @@ package namechanges
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
 )
@@ -34,4 +41,70 @@ func TestMoveKeepsSourceOfRemovedDestination(t *testing.T) {
 			c.requireContent(makeObjectPath(source.Key), content)
 		})
 	}
+}
+
+// expireVersions dates each version in the value of a client.ReplacesHeader back to 1970.
+func expireVersions(header string) string {
+	return regexp.MustCompile(`\.\d+`).ReplaceAllString(header, ".1")
+}
+
+func TestHeldMoveExpires(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	source, destination := c.putObject("source", content), client.Name{Bucket: bucket, Key: "moved"}
+	var transport *selectingTransport
+	c.WaitUntil(func() error {
+		transport = &selectingTransport{passCount: 1}
+		if _, err := c.newClient(transport).MoveObject(t.Context(), source, destination, client.CopyOptions{}); transport.delayed == nil {
+			return err // A gateway has refused the passed request with 503.
+		}
+		return nil
+	})
+	held := transport.delayed
+	c.RequireStatus(http.StatusPreconditionRequired, held.Method, held.URL.RequestURI(), nil,
+		client.ReplacesHeader, expireVersions(held.Header.Get(client.ReplacesHeader)))
+	c.requireContent(makeObjectPath(source.Key), content)
+}
+
+func TestMoveThatExpiresAfterItsCopyKeepsSource(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	source, destination := names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: bucket, Key: "moved"}
+	c.putObject(source.Key, content)
+	c.putObject(destination.Key, content)
+	file, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	credential := auth.DeriveCredential(identity.NewAuthority(file.Key), c.Client().GetDirectory().Credentials[0])
+	ctx := auth.NewActorContext(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil), credential, "")
+	actor, isCopied := auth.GetActor(ctx), false
+	store := c.openStore(&interceptingCluster{Cluster: c.Client(), matches: isNameChange,
+		intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+			actor.ReplacedVersion, isCopied = expireVersions(actor.ReplacedVersion), true
+			return deliver()
+		},
+	})
+	for actor.ReplacedVersion = "none"; !isCopied; {
+		_, err := store.Transfer(ctx, source, destination, names.TransferOptions{IsMove: true, CheckSource: func(*names.Object) error { return nil }})
+		refusal, isRefused := errors.AsType[*changeguard.VersionError](err)
+		if !isRefused {
+			t.Fatalf("the move returned %v; expected a changeguard.VersionError", err)
+		}
+		actor.ReplacedVersion = refusal.Version
+	}
+	c.requireContent(makeObjectPath(source.Key), content)
+}
+
+func TestMoveOntoEqualContentDiscardsNoMetadata(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	source := c.putObject("source", content, "Content-Type", "image/png")
+	destination := c.putObject("destination", content, "Content-Type", "image/jpeg")
+	if _, err := c.API.MoveObject(t.Context(), source, destination.Name, client.CopyOptions{}); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("the move returned %v; expected client.ErrConflict", err)
+	}
+	c.requireContent(makeObjectPath(source.Key), content)
+	// Further metadata of the destination is no conflict.
+	destination = c.putObject(destination.Key, content, "Content-Type", "image/png", "X-Holdfast-Mtime", "1998-01-01T00:00:00Z")
+	moved, err := c.API.MoveObject(t.Context(), source, destination.Name, client.CopyOptions{})
+	if c.Require(err); !moved.ModTime.Equal(destination.ModTime) {
+		t.Errorf("the modification time is %v; expected %v", moved.ModTime, destination.ModTime)
+	}
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
 }
