@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -20,15 +21,18 @@ func forgetFileOfOneHolder(t *testing.T) (c testCluster, backupPath string, file
 	c = startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
 	backupPath = c.takeBackup()
 	file, holders := c.uploadToAll(clustertest.MakeContent(1000))
-	c.killHolders(holders)
-	for _, name := range holders[1:] {
+	// A slow upload can leave a copy on a further peer, which the catalog does not list yet.
+	peers := c.ListNodes(localcluster.RolePeer)
+	c.killHolders(peers)
+	otherPeers := slices.DeleteFunc(peers, func(name string) bool { return name == holders[0] })
+	for _, name := range otherPeers {
 		packs, err := filepath.Glob(filepath.Join(c.GetNode(name).DataDirectory, "packs", "*.*"))
 		c.Require(err)
 		for _, path := range packs {
 			c.Require(os.Remove(path))
 		}
 	}
-	c.ApplyToNodes(c.StartNode, holders[1:]...)
+	c.ApplyToNodes(c.StartNode, otherPeers...)
 	return c, backupPath, file, holders[0]
 }
 
