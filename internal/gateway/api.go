@@ -76,7 +76,13 @@ type Config struct {
 	// TombstonePath is the file that keeps the confirmed deletes across restarts.
 	TombstonePath string
 	// GetWitnessedTombstone, if not nil, returns the latest result of GetLastTombstone that the peers have on record, or nil.
-	GetWitnessedTombstone func() *wire.Tombstone
+	GetWitnessedTombstone func() *wire.TimedTombstone
+	// GetWitnessedTombstoneTimes, if not nil, returns the latest results of GetTombstoneTimes that the peers have on record. It must not call the Gateway.
+	GetWitnessedTombstoneTimes func() []int64
+	// IsDiskConfirmed reports whether a quorum of the peers has shown its records. nil means that it has.
+	IsDiskConfirmed func() bool
+	// ReadsBeforeConfirmation permits reads without the catalog while IsDiskConfirmed is false, as public reads need.
+	ReadsBeforeConfirmation bool
 	// IsRemovalWitnessed, if not nil, reports whether the peers have a later directory that lacks this gateway.
 	IsRemovalWitnessed func() bool
 	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.

@@ -56,9 +56,11 @@ type Gateway struct {
 	tombstonesChanged chan struct{}
 	tombstoneSources  *tombstoneSources
 	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
-	hasAskedForTombstones chan struct{}
-	getWitnessedTombstone func() *wire.Tombstone
-	isRemovalWitnessed    func() bool
+	hasAskedForTombstones   chan struct{}
+	getWitnessedTombstone   func() *wire.TimedTombstone
+	isDiskConfirmed         func() bool
+	readsBeforeConfirmation bool
+	isRemovalWitnessed      func() bool
 
 	cache                *locationCache
 	reader               *read.Reader
@@ -97,24 +99,27 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
 	}
 	g := &Gateway{
-		key:                    config.Key,
-		peers:                  config.Peers,
-		cluster:                config.Cluster,
-		address:                config.Address,
-		getGateway:             config.GetGateway,
-		getWitnessedTombstone:  config.GetWitnessedTombstone,
-		isRemovalWitnessed:     config.IsRemovalWitnessed,
-		logger:                 cmp.Or(config.Logger, slog.Default()),
-		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},
-		backgroundUploads:      cancelQueue{limit: maxBackgroundUploads},
-		writeBuffers:           semaphore.NewWeighted(writeBufferBytes),
-		copyBuffers:            semaphore.NewWeighted(copyBufferBytes),
-		slowSourceBuffers:      semaphore.NewWeighted(slowCopyBufferBytes),
-		slowDestinationBuffers: semaphore.NewWeighted(slowCopyBufferBytes),
+		key:                     config.Key,
+		peers:                   config.Peers,
+		cluster:                 config.Cluster,
+		address:                 config.Address,
+		getGateway:              config.GetGateway,
+		getWitnessedTombstone:   config.GetWitnessedTombstone,
+		isDiskConfirmed:         config.IsDiskConfirmed,
+		readsBeforeConfirmation: config.ReadsBeforeConfirmation,
+		isRemovalWitnessed:      config.IsRemovalWitnessed,
+		logger:                  cmp.Or(config.Logger, slog.Default()),
+		maxFileBytes:            cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		uploadMemory:            admission.Budget{Limit: uploadMemoryBytes},
+		backgroundUploads:       cancelQueue{limit: maxBackgroundUploads},
+		writeBuffers:            semaphore.NewWeighted(writeBufferBytes),
+		copyBuffers:             semaphore.NewWeighted(copyBufferBytes),
+		slowSourceBuffers:       semaphore.NewWeighted(slowCopyBufferBytes),
+		slowDestinationBuffers:  semaphore.NewWeighted(slowCopyBufferBytes),
 	}
 	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
 	g.tombstonesChanged, g.tombstoneSources = make(chan struct{}, 1), newTombstoneSources(g)
+	g.tombstones.getWitnessedTimes = config.GetWitnessedTombstoneTimes
 	err := g.tombstones.loadFile()
 	if err != nil {
 		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)

@@ -39,15 +39,12 @@ func (g *Gateway) HasTombstone(tombstone *wire.Tombstone) bool {
 	return err == nil && g.tombstones.getEntry(tombstoneKey{tombstone.Epoch, id, tombstone.VolumeId}).Generation >= tombstone.Generation
 }
 
-// hasLostTombstones reports whether the peers show that the disk is old, and neither the shard's leader nor another gateway has made up for that.
-func (s *shard) hasLostTombstones() bool {
-	g := s.gateway
-	g.tombstones.mutex.RLock()
-	_, isLoaded := g.tombstones.loadReceipts[s.index]
-	g.tombstones.mutex.RUnlock()
-	if isLoaded || g.getWitnessedTombstone == nil {
+// lacksWitnessedTombstone reports whether the log lacks a last tombstone that the peers recorded after timeMs. It covers the
+// records that have no change times, because a gateway of an earlier release wrote them.
+func (g *Gateway) lacksWitnessedTombstone(timeMs int64) bool {
+	if g.getWitnessedTombstone == nil {
 		return false
 	}
 	witnessed := g.getWitnessedTombstone()
-	return witnessed != nil && !g.HasTombstone(witnessed)
+	return witnessed.GetTimeMs() > timeMs && !g.HasTombstone(witnessed.GetTombstone())
 }

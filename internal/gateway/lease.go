@@ -42,6 +42,8 @@ type shard struct {
 	mutex       sync.Mutex
 	epoch       uint32
 	deleteCount uint64
+	// hasDeleteCount is false until the first lease.
+	hasDeleteCount bool
 	// tombstoneVersion is that of the last wire.WatchDeletesResponse.
 	tombstoneVersion uint64
 	lookups          map[lookupKey]*pendingLookup
@@ -134,6 +136,7 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 		s.reloadCount.Add(1)
 	}
 	s.epoch, s.deleteCount, s.tombstoneVersion = answer.Epoch, answer.DeleteCount, answer.TombstoneVersion
+	s.hasDeleteCount = true
 }
 
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
@@ -153,6 +156,14 @@ func (s *shard) getCachedLocation(id crypt.FileID) *location {
 // The caller holds s.mutex.
 func (s *shard) reflectsDeletes(file *location) bool {
 	return file.IsFromCatalog && file.deleteCount >= s.deleteCount && file.cacheVersion == s.cacheVersion.Load()
+}
+
+// mayPredateDelete reports whether a replica's answer is not known to reflect the deletes that this gateway has seen. A load
+// omits the tombstones of files that no peer has any more, so only a holder can show that such a file exists.
+func (s *shard) mayPredateDelete(file *location) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return file.IsFromCatalog && file != s.getCachedLocation(file.ID) && (!s.hasDeleteCount || !s.reflectsDeletes(file))
 }
 
 // isCurrent reports whether a catalog answer reflects every delete that has been acknowledged so far.

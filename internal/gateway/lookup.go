@@ -204,7 +204,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	return resolved, nil
 }
 
-// resolveWithoutCatalog returns file or, if that is nil or deleted, the location that the peers report.
+// resolveWithoutCatalog returns file or, if that is nil or may be deleted, the location that the peers report.
 func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution, error) {
 	g := s.gateway
 	// Deletes wait only for registered gateways.
@@ -219,13 +219,19 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	if !s.hasLease() {
 		g.tombstoneSources.copyMissedTombstones()
 	}
-	if !s.hasLoadMark() {
+	isFound, state := file != nil && !s.isDeleted(file), s.getTombstoneState()
+	if state == tombstonesUnloaded {
 		return resolution{}, fmt.Errorf("%w: this gateway has not loaded the tombstones of shard %d", ErrUnavailable, s.index)
 	}
-	if s.hasLostTombstones() {
+	if state == tombstonesLost {
 		return resolution{}, fmt.Errorf("%w: the peers show that this gateway's disk lacks deletes", ErrUnavailable)
 	}
-	if file == nil || s.isDeleted(file) {
+	// A server's confirmation covers only the directory. A running replica that has the file substitutes for the peers' quorum,
+	// and lookupPeers follows a lookup that was permitted.
+	if state == tombstonesUnconfirmed && !g.readsBeforeConfirmation && !isFound && key.mode != lookupPeers {
+		return resolution{}, fmt.Errorf("%w: the peers have not confirmed this gateway's tombstones of shard %d", ErrUnavailable, s.index)
+	}
+	if !isFound || s.mayPredateDelete(file) {
 		file = g.searchPeers(s, key)
 	}
 	if file == nil {

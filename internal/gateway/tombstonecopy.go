@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +29,11 @@ const (
 )
 
 // copyTombstones obtains the tombstones that this gateway's disk may lack. It closes hasAskedForTombstones after its
-// first round. Until the gateway closes, it repeats that while no other gateway has answered or a shard has no load mark.
+// first round. Until the gateway closes, it repeats that while no other gateway has answered or a shard has no confirmed load mark.
 func (g *Gateway) copyTombstones() {
 	finishRound := sync.OnceFunc(func() { close(g.hasAskedForTombstones) })
 	for hasSource := false; g.ctx.Err() == nil; syncutil.Sleep(g.ctx, tombstoneRetryInterval) {
-		if hasSource && g.hasAllLoadMarks() {
+		if hasSource && !slices.ContainsFunc(g.listStartedShards(), func(s *shard) bool { return s.getTombstoneState() < tombstonesConfirmed }) {
 			continue
 		}
 		var sourceCount atomic.Int64
@@ -127,9 +128,11 @@ func (t *tombstoneSources) copyPages(address string, source *tombstoneSource) er
 		source.cursor = &wire.ListTombstonesRequest{StartIndex: page.NextIndex, LogId: page.LogId}
 		if len(page.Tombstones) < tombstonePageSize {
 			sourceMark := computeLoadMark(start.directory, address)
-			for shardIndex, mark := range page.LoadMarks {
-				if mark == sourceMark {
-					g.markLoaded(shardIndex, start)
+			for _, s := range g.listStartedShards() {
+				// The source's confirmed disk is no better than this one, which a later peer may still show to be old.
+				isConfirmed := page.ConfirmedLoadMarks[s.index] == sourceMark && s.getTombstoneState() < tombstonesUnconfirmed
+				if sourceMark != 0 && (page.LoadMarks[s.index] == sourceMark || isConfirmed) {
+					g.markLoaded(s.index, start)
 				}
 			}
 			return nil
@@ -192,11 +195,14 @@ func (g *Gateway) listTombstones(_ context.Context, request *wire.ListTombstones
 	if request.LogId != 0 && request.LogId != page.LogId {
 		startIndex = 0
 	}
-	// The marks are read before the records that they cover. A disk that the peers show to be old offers none.
-	page.LoadMarks = g.tombstones.copyLoadMarks()
+	// The marks are read before the records that they cover. A disk that may be old offers none.
+	page.LoadMarks, page.ConfirmedLoadMarks = map[uint32]uint64{}, map[uint32]uint64{}
+	marks := g.tombstones.copyLoadMarks()
 	for _, s := range g.listStartedShards() {
-		if s.hasLostTombstones() {
-			delete(page.LoadMarks, s.index)
+		if state := s.getTombstoneState(); state == tombstonesLoaded {
+			page.LoadMarks[s.index] = marks[s.index]
+		} else if state == tombstonesConfirmed {
+			page.ConfirmedLoadMarks[s.index] = marks[s.index]
 		}
 	}
 	records, nextIndex := g.tombstones.listRecords(startIndex, tombstonePageSize)

@@ -55,7 +55,7 @@ func (g *Gateway) markLoaded(shardIndex uint32, start loadStart) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if start.invalidationCount == l.invalidationCount {
-		l.loadMarks[shardIndex] = start.mark
+		l.noteLoad(shardIndex, start.directory.GetSettings().GetShardCount(), start.mark)
 		syncutil.Notify(g.tombstonesChanged)
 	}
 }
@@ -82,14 +82,21 @@ func (g *Gateway) hasAllLoadMarks() bool {
 	return len(shards) > 0 && !slices.ContainsFunc(shards, func(s *shard) bool { return !s.hasLoadMark() })
 }
 
-// HasStoredLoadMarks reports whether every shard's current load mark is on disk. It is false during a write of the file.
+// HasStoredLoadMarks reports whether every shard's current load mark and load time are on disk. It is false during a write of the file.
 func (g *Gateway) HasStoredLoadMarks() bool {
 	l := g.tombstones
 	if !g.hasAllLoadMarks() || !l.fileMutex.TryLock() {
 		return false
 	}
 	defer l.fileMutex.Unlock()
-	return maps.Equal(l.fileLoadMarks, l.copyLoadMarks())
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for key, timeMs := range l.times {
+		if key.prefix == loadTimePrefix && l.fileTimes[key] != timeMs {
+			return false
+		}
+	}
+	return maps.Equal(l.fileLoadMarks, l.loadMarks)
 }
 
 // LoadMissingTombstones starts the loads that a new registration needs, which would otherwise follow the next renewal of each lease.
@@ -114,6 +121,7 @@ func (g *Gateway) InvalidateTombstones() error {
 	l.mutex.Lock()
 	l.invalidationCount++
 	clear(l.loadMarks)
+	clear(l.loadedShards)
 	l.mutex.Unlock()
 	return l.syncFile()
 }

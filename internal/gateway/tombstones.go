@@ -58,6 +58,10 @@ type tombstoneEntry struct {
 type tombstoneLog struct {
 	path          string
 	retainedCount int
+	// getWitnessedTimes is Config.GetWitnessedTombstoneTimes.
+	getWitnessedTimes func() []int64
+	// startIndex is the index of the first record that arrived since the start.
+	startIndex uint64
 
 	// fileMutex serializes writes to the file, and guards the next three fields.
 	fileMutex sync.Mutex
@@ -82,6 +86,12 @@ type tombstoneLog struct {
 	// loadMarks has each shard's load mark; see tombstoneinvalidate.go.
 	loadMarks         map[uint32]uint64
 	invalidationCount uint64
+	// loadedShards has the shards, of loadedShardCount, that got their marks since the start. changedShards has those of
+	// them whose change time must advance; see tombstonetimes.go.
+	loadedShards, changedShards map[uint32]bool
+	loadedShardCount            uint32
+	// fileTimes has the file's times. Replacing it needs both mutexes.
+	times, fileTimes shardTimes
 }
 
 // errTornTombstone follows a crash during an append, and loses no synced record.
@@ -92,6 +102,7 @@ func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
 		path: path, retainedCount: retainedCount, evictionLength: 2 * retainedCount,
 		entries: map[crypt.FileID][]tombstoneEntry{}, loadReceipts: map[uint32]uint64{},
 		loadMarks: map[uint32]uint64{}, fileLoadMarks: map[uint32]uint64{},
+		loadedShards: map[uint32]bool{}, changedShards: map[uint32]bool{}, times: shardTimes{},
 	}
 }
 
@@ -107,12 +118,15 @@ func (l *tombstoneLog) loadFile() error {
 	}
 	isDamaged := err != nil && !errors.Is(err, errTornTombstone)
 	for _, record := range records {
-		if shardIndex, mark, isMark := record.parseLoadMark(); !isMark {
+		if key, timeMs, isTime := record.parseShardTime(); isTime {
+			l.times[key] = timeMs
+		} else if shardIndex, mark, isMark := record.parseLoadMark(); !isMark {
 			l.putEntry(tombstoneEntry{tombstoneRecord: record})
 		} else if !isDamaged {
 			l.loadMarks[shardIndex] = mark
 		}
 	}
+	l.fileTimes, l.startIndex = maps.Clone(l.times), l.firstIndex+uint64(len(l.records))
 	if l.fileLoadMarks = maps.Clone(l.loadMarks); isDamaged {
 		l.fileLoadMarks = nil
 	}
@@ -159,25 +173,32 @@ func (l *tombstoneLog) syncFile() error {
 func (l *tombstoneLog) syncRecordsBefore(endIndex uint64) (err error) {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
-	// The marks are read before the records, so that no mark is stored without the tombstones of its load.
+	// The marks and times are read before the records, so that none is stored without the tombstones that it covers.
 	marks := l.copyLoadMarks()
+	times := l.collectTimes()
+	timeRecords := times.listRecords(l.fileTimes)
 	needsRepair := l.fileLoadMarks == nil || !maps.Equal(l.fileLoadMarks, marks)
 	records, nextIndex := l.listRecords(l.unsyncedIndex, math.MaxInt)
-	if !needsRepair && (len(records) == 0 || endIndex <= l.unsyncedIndex) {
+	// If records are waiting, their sync stores the times too.
+	if !needsRepair && (len(records) == 0 && len(timeRecords) == 0 || len(records) > 0 && endIndex <= l.unsyncedIndex) {
 		return nil
 	}
-	if !needsRepair && l.fileRecordCount > 0 && l.fileRecordCount+len(records) < l.countRecords()+l.retainedCount {
-		err = appendAndSync(l.path, appendTombstones(nil, records...))
+	if !needsRepair && l.fileRecordCount > 0 && l.fileRecordCount+len(records)+len(timeRecords) < l.countRecords()+l.retainedCount {
+		err = appendAndSync(l.path, appendTombstones(appendTombstones(nil, records...), timeRecords...))
 	} else {
 		records, nextIndex = l.listRecords(0, math.MaxInt)
-		data := appendLoadMarks(appendTombstones([]byte(tombstoneHeader), records...), marks)
+		timeRecords = times.listRecords(nil)
+		data := appendLoadMarks(appendTombstones(appendTombstones([]byte(tombstoneHeader), records...), timeRecords...), marks)
 		l.fileRecordCount, l.fileLoadMarks, err = len(marks), nil, fsutil.WriteFileAtomic(l.path, data, 0o600)
 	}
 	if err != nil {
 		l.fileRecordCount = 0
 		return fmt.Errorf("store %d tombstones: %w", len(records), err)
 	}
-	l.fileRecordCount, l.unsyncedIndex, l.fileLoadMarks = l.fileRecordCount+len(records), nextIndex, marks
+	l.fileRecordCount, l.unsyncedIndex, l.fileLoadMarks = l.fileRecordCount+len(records)+len(timeRecords), nextIndex, marks
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fileTimes = times
 	return nil
 }
 
@@ -192,8 +213,9 @@ func appendAndSync(path string, data []byte) error {
 
 // addRecord takes effect at once, and does no I/O.
 func (l *tombstoneLog) addRecord(record tombstoneRecord, isFromLeader bool) {
-	// A gateway that was downgraded lists its load marks as tombstones.
-	if _, _, isMark := record.parseLoadMark(); isMark {
+	// A gateway that was downgraded lists its load marks and times as tombstones.
+	_, _, isTime := record.parseShardTime()
+	if _, _, isMark := record.parseLoadMark(); isMark || isTime {
 		return
 	}
 	l.mutex.Lock()
@@ -204,6 +226,7 @@ func (l *tombstoneLog) addRecord(record tombstoneRecord, isFromLeader bool) {
 		return
 	}
 	l.putEntry(tombstoneEntry{record, l.receiptCount, isFromLeader})
+	l.noteChange(record.Key.FileID)
 }
 
 // findEntry returns nil for an unknown key. The caller holds l.mutex.

@@ -58,13 +58,20 @@ func (e peerEvidence) permitsReads(address string, directory *wire.Directory, ha
 		e.latest.GetEpochTimeMs() <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
 }
 
+// isDiskConfirmed is gateway.Config.IsDiskConfirmed. The gateway compares each shard's tombstones with the records itself.
+func (d *daemon) isDiskConfirmed() bool {
+	return d.revocations.getEvidence().permitsReads(d.config.AdvertiseAddress, d.cluster.GetDirectory(), func(*wire.Tombstone) bool { return true })
+}
+
 // followPeerEvidence accepts credentials for reads while the peers permit it, until a server confirms the directory or ctx ends.
 func (d *daemon) followPeerEvidence(ctx context.Context) {
 	var accepted *wire.Directory
+	// A load omits the tombstones of files that no peer has any more.
+	hasTombstone := func(last *wire.Tombstone) bool { return d.files.HasTombstone(last) || d.files.HasUsableLoadMark() }
 	for !d.isDirectoryConfirmed() && syncutil.Sleep(ctx, peerEvidenceInterval) {
 		// The directory is read last, so that it has the revocations of the peers that were counted.
 		evidence, directory := d.revocations.getEvidence(), d.cluster.GetDirectory()
-		if !evidence.permitsReads(d.config.AdvertiseAddress, directory, d.files.HasTombstone) {
+		if !evidence.permitsReads(d.config.AdvertiseAddress, directory, hasTombstone) {
 			directory = nil
 		}
 		if directory != accepted {
@@ -89,7 +96,12 @@ func (d *daemon) newRecordSource() func() *wire.RevocationRecord {
 		if last := d.files.GetLastTombstone(); last != nil && d.isDirectoryConfirmed() && !proto.Equal(last, lastTombstones[address].GetTombstone()) {
 			lastTombstones = map[string]*wire.TimedTombstone{address: {Tombstone: last, TimeMs: time.Now().UnixMilli()}}
 		}
-		return &wire.RevocationRecord{Directory: extractRevocations(directory), LastTombstones: lastTombstones}
+		record := &wire.RevocationRecord{Directory: extractRevocations(directory), LastTombstones: lastTombstones}
+		// Peers that missed the times which show an old disk get them too.
+		if timesMs := mergeTimes(d.files.GetTombstoneTimes(), d.revocations.getEvidence().tombstoneTimesMs); len(timesMs) > 0 {
+			record.TombstoneTimes = map[string]*wire.TombstoneTimes{address: {TimesMs: timesMs}}
+		}
+		return record
 	}
 }
 

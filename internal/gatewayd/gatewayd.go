@@ -152,6 +152,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
+		AreTombstonesConfirmed: func() bool { return !d.files.HasUnconfirmedLoadMark() },
 	})
 	d.startTime, d.revocations = time.Now(), &revocationExchange{
 		key: config.Cluster.Key, address: config.AdvertiseAddress, peers: d.peers, getOwnRecord: d.newRecordSource(),
@@ -205,8 +206,10 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, TombstonePath: filepath.Join(d.config.DataDirectory, "tombstones"),
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
 		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
-		GetWitnessedTombstone: func() *wire.Tombstone { return d.revocations.getEvidence().lastTombstone.GetTombstone() },
-		IsRemovalWitnessed:    d.isRemovalWitnessed,
+		GetWitnessedTombstone:      func() *wire.TimedTombstone { return d.revocations.getEvidence().lastTombstone },
+		GetWitnessedTombstoneTimes: func() []int64 { return d.revocations.getEvidence().tombstoneTimesMs },
+		IsDiskConfirmed:            d.isDiskConfirmed, ReadsBeforeConfirmation: d.config.PublicRead,
+		IsRemovalWitnessed: d.isRemovalWitnessed,
 	}
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway

@@ -95,9 +95,9 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 			return
 		}
 	}
-	for !d.files.HasStoredLoadMarks() {
+	for !d.files.HasStoredLoadMarks() || !d.config.PublicRead && d.files.HasUnconfirmedLoadMark() {
 		if time.Now().After(loadDeadline) {
-			d.config.Logger.Warn("the tombstones of some shards are not stored; reads of their files may need the catalog", "timeout", tombstoneLoadTimeout)
+			d.config.Logger.Warn("the tombstones of some shards are not stored or not confirmed; reads of their files may need the catalog", "timeout", tombstoneLoadTimeout)
 			break
 		}
 		if !syncutil.Sleep(ctx, readinessInterval) {

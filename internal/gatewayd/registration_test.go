@@ -1,6 +1,7 @@
 package gatewayd
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,13 +48,12 @@ func TestRemovedGatewayInvalidatesTombstonesBeforeItRegisters(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(linkListener.Close(), httpListener.Close()))
 	startService(t, func(ctx context.Context) error { return Run(ctx, config) })
 	countLoadMarks := func() int64 {
-		const headerBytes, recordBytes = 8, 56
-		info, err := os.Stat(filepath.Join(config.DataDirectory, "tombstones"))
+		data, err := os.ReadFile(filepath.Join(config.DataDirectory, "tombstones"))
 		if errors.Is(err, fs.ErrNotExist) {
 			return 0
 		}
 		testutil.RequireNoError(t, err)
-		return (info.Size() - headerBytes) / recordBytes
+		return int64(bytes.Count(data, []byte("holdfast tombstone load mark")))
 	}
 	testutil.WaitUntil(t, "every shard has a load mark", func() bool { return countLoadMarks() == int64(initial.Settings.ShardCount) })
 

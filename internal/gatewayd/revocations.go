@@ -91,6 +91,8 @@ type peerEvidence struct {
 	refuted *wire.Directory
 	// lastTombstone is this gateway's latest, or nil.
 	lastTombstone *wire.TimedTombstone
+	// tombstoneTimesMs has each shard's latest time of this gateway. It is replaced, never modified.
+	tombstoneTimesMs []int64
 }
 
 func computeRecordMAC(key crypt.Key, encoded []byte) []byte {
@@ -142,6 +144,25 @@ func mergeRecords(stored, own *wire.RevocationRecord) *wire.RevocationRecord {
 		if !proto.Equal(last.Tombstone, stored.LastTombstones[address].GetTombstone()) {
 			merged.LastTombstones[address] = last
 		}
+	}
+	merged.TombstoneTimes = map[string]*wire.TombstoneTimes{}
+	maps.Copy(merged.TombstoneTimes, stored.TombstoneTimes)
+	for address, times := range own.TombstoneTimes {
+		merged.TombstoneTimes[address] = &wire.TombstoneTimes{TimesMs: mergeTimes(stored.TombstoneTimes[address].GetTimesMs(), times.TimesMs)}
+	}
+	// The times of many gateways and shards must not make the peer refuse the revocations.
+	if proto.Size(merged)+recordMACBytes > wire.MaxSealedRevocationsBytes {
+		merged.TombstoneTimes = nil
+	}
+	return merged
+}
+
+// mergeTimes returns a new slice with the later time of each index.
+func mergeTimes(timesMs, otherTimesMs []int64) []int64 {
+	merged := make([]int64, max(len(timesMs), len(otherTimesMs)))
+	copy(merged, timesMs)
+	for index, timeMs := range otherTimesMs {
+		merged[index] = max(merged[index], timeMs)
 	}
 	return merged
 }
@@ -216,7 +237,8 @@ func (e *revocationExchange) runRound(ctx context.Context) {
 			hasSameRevocations[offer.record] = proto.Equal(offer.record.GetDirectory(), own.Directory)
 		}
 		next := recordOffer{bootID: report.GetBootId(), connectionID: report.GetConnectionId(), record: own}
-		isCurrent := hasSameRevocations[offer.record] && (!isWitness || proto.Equal(offer.record.LastTombstones[e.address], own.LastTombstones[e.address]))
+		isCurrent := hasSameRevocations[offer.record] && (!isWitness || proto.Equal(offer.record.LastTombstones[e.address], own.LastTombstones[e.address]) &&
+			proto.Equal(offer.record.TombstoneTimes[e.address], own.TombstoneTimes[e.address]))
 		if hasOffer && offer.bootID == next.bootID && offer.connectionID == next.connectionID && (isCurrent || time.Now().Before(offer.retryTime)) {
 			continue
 		}
@@ -310,4 +332,5 @@ func (e *revocationExchange) countAnswer(peerID, bootID uint64, stored *wire.Rev
 	if last := stored.GetLastTombstones()[e.address]; last.GetTimeMs() > evidence.lastTombstone.GetTimeMs() {
 		evidence.lastTombstone = last
 	}
+	evidence.tombstoneTimesMs = mergeTimes(evidence.tombstoneTimesMs, stored.GetTombstoneTimes()[e.address].GetTimesMs())
 }

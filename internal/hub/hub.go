@@ -37,6 +37,8 @@ type Config struct {
 	PeerSendDelay time.Duration
 	// IsDirectoryConfirmed reports whether the directory is known not to come from an old disk. nil means that it is.
 	IsDirectoryConfirmed func() bool
+	// AreTombstonesConfirmed is false while only the stored recent peers can show whether the gateway's tombstones are old. nil means true.
+	AreTombstonesConfirmed func() bool
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
 	LastSeenPath string
 	// Logger defaults to slog.Default().

@@ -58,7 +58,7 @@ func (h *Hub) saveLastSeen(ctx context.Context) {
 		case <-h.log.saveHints:
 		case <-time.After(interval):
 		}
-		l, isConfirmed := h.log, h.isDirectoryConfirmed()
+		l, isConfirmed := h.log, h.canReplaceRecentPeers()
 		l.mutex.RLock()
 		hasNewWitnesses := isConfirmed && l.witnessChangeCount != savedWitnessChangeCount
 		if l.cursor == savedCursor && !hasNewWitnesses && (len(l.online) == 0 || isRunning && time.Since(savedAt) < maxSaveInterval) {

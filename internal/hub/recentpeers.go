@@ -30,13 +30,18 @@ func (h *Hub) SetWitnessBootID(peerID, bootID uint64) {
 	}
 	needsSave := !l.hasSavedWitness && bootID != 0 && l.online[peerID] != nil
 	l.mutex.Unlock()
-	if needsSave && h.config.LastSeenPath != "" && h.isDirectoryConfirmed() {
+	if needsSave && h.config.LastSeenPath != "" && h.canReplaceRecentPeers() {
 		syncutil.Notify(l.saveHints)
 		select {
 		case <-l.witnessSaved:
 		case <-time.After(minSaveInterval):
 		}
 	}
+}
+
+// canReplaceRecentPeers is false while the disk may be old: the current peers, which may have missed a change, would confirm it after a restart.
+func (h *Hub) canReplaceRecentPeers() bool {
+	return h.isDirectoryConfirmed() && (h.config.AreTombstonesConfirmed == nil || h.config.AreTombstonesConfirmed())
 }
 
 // markWitnessSaved follows each attempt to save a witness.

@@ -208,10 +208,12 @@ type ListTombstonesResponse struct {
 	NextIndex  uint64       `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// Random for each start of the gateway.
 	LogId uint64 `protobuf:"fixed64,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// By shard, the load mark of the registration during which the gateway obtained all of that shard's tombstones.
-	LoadMarks     map[uint32]uint64 `protobuf:"bytes,4,rep,name=load_marks,json=loadMarks,proto3" json:"load_marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By shard, the load mark of the registration during which the gateway obtained all of that shard's tombstones, since its start.
+	LoadMarks map[uint32]uint64 `protobuf:"bytes,4,rep,name=load_marks,json=loadMarks,proto3" json:"load_marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The load marks from before its start, once the peers have confirmed its disk.
+	ConfirmedLoadMarks map[uint32]uint64 `protobuf:"bytes,5,rep,name=confirmed_load_marks,json=confirmedLoadMarks,proto3" json:"confirmed_load_marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListTombstonesResponse) Reset() {
@@ -268,6 +270,13 @@ func (x *ListTombstonesResponse) GetLogId() uint64 {
 func (x *ListTombstonesResponse) GetLoadMarks() map[uint32]uint64 {
 	if x != nil {
 		return x.LoadMarks
+	}
+	return nil
+}
+
+func (x *ListTombstonesResponse) GetConfirmedLoadMarks() map[uint32]uint64 {
+	if x != nil {
+		return x.ConfirmedLoadMarks
 	}
 	return nil
 }
@@ -399,7 +408,7 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"\x15ListTombstonesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\x9b\x02\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\xd3\x03\n" +
 	"\x16ListTombstonesResponse\x128\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
@@ -408,8 +417,12 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x06R\x05logId\x12S\n" +
 	"\n" +
-	"load_marks\x18\x04 \x03(\v24.holdfast.wire.ListTombstonesResponse.LoadMarksEntryR\tloadMarks\x1a<\n" +
+	"load_marks\x18\x04 \x03(\v24.holdfast.wire.ListTombstonesResponse.LoadMarksEntryR\tloadMarks\x12o\n" +
+	"\x14confirmed_load_marks\x18\x05 \x03(\v2=.holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntryR\x12confirmedLoadMarks\x1a<\n" +
 	"\x0eLoadMarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aE\n" +
+	"\x17ConfirmedLoadMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"E\n" +
 	"\x15ListDeadCopiesRequest\x12\x14\n" +
@@ -434,7 +447,7 @@ func file_wire_confirm_proto_rawDescGZIP() []byte {
 	return file_wire_confirm_proto_rawDescData
 }
 
-var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_confirm_proto_goTypes = []any{
 	(*Tombstone)(nil),              // 0: holdfast.wire.Tombstone
 	(*ConfirmDeleteRequest)(nil),   // 1: holdfast.wire.ConfirmDeleteRequest
@@ -443,17 +456,19 @@ var file_wire_confirm_proto_goTypes = []any{
 	(*ListDeadCopiesRequest)(nil),  // 4: holdfast.wire.ListDeadCopiesRequest
 	(*ListDeadCopiesResponse)(nil), // 5: holdfast.wire.ListDeadCopiesResponse
 	nil,                            // 6: holdfast.wire.ListTombstonesResponse.LoadMarksEntry
+	nil,                            // 7: holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntry
 }
 var file_wire_confirm_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstones:type_name -> holdfast.wire.Tombstone
 	0, // 1: holdfast.wire.ListTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
 	6, // 2: holdfast.wire.ListTombstonesResponse.load_marks:type_name -> holdfast.wire.ListTombstonesResponse.LoadMarksEntry
-	0, // 3: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: holdfast.wire.ListTombstonesResponse.confirmed_load_marks:type_name -> holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntry
+	0, // 4: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_confirm_proto_init() }
@@ -467,7 +482,7 @@ func file_wire_confirm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_confirm_proto_rawDesc), len(file_wire_confirm_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

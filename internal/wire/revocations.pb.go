@@ -29,6 +29,8 @@ type RevocationRecord struct {
 	Directory *Directory `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// By gateway address, the last tombstone on that gateway's disk.
 	LastTombstones map[string]*TimedTombstone `protobuf:"bytes,2,rep,name=last_tombstones,json=lastTombstones,proto3" json:"last_tombstones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By gateway address. A merge keeps each shard's later time.
+	TombstoneTimes map[string]*TombstoneTimes `protobuf:"bytes,3,rep,name=tombstone_times,json=tombstoneTimes,proto3" json:"tombstone_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -77,6 +79,58 @@ func (x *RevocationRecord) GetLastTombstones() map[string]*TimedTombstone {
 	return nil
 }
 
+func (x *RevocationRecord) GetTombstoneTimes() map[string]*TombstoneTimes {
+	if x != nil {
+		return x.TombstoneTimes
+	}
+	return nil
+}
+
+type TombstoneTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard index, the gateway's Unix time when its disk last gained a tombstone and had all of that shard's, or zero.
+	TimesMs       []int64 `protobuf:"varint,1,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneTimes) Reset() {
+	*x = TombstoneTimes{}
+	mi := &file_wire_revocations_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneTimes) ProtoMessage() {}
+
+func (x *TombstoneTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_revocations_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneTimes.ProtoReflect.Descriptor instead.
+func (*TombstoneTimes) Descriptor() ([]byte, []int) {
+	return file_wire_revocations_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TombstoneTimes) GetTimesMs() []int64 {
+	if x != nil {
+		return x.TimesMs
+	}
+	return nil
+}
+
 type TimedTombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tombstone *Tombstone             `protobuf:"bytes,1,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
@@ -88,7 +142,7 @@ type TimedTombstone struct {
 
 func (x *TimedTombstone) Reset() {
 	*x = TimedTombstone{}
-	mi := &file_wire_revocations_proto_msgTypes[1]
+	mi := &file_wire_revocations_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +154,7 @@ func (x *TimedTombstone) String() string {
 func (*TimedTombstone) ProtoMessage() {}
 
 func (x *TimedTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_revocations_proto_msgTypes[1]
+	mi := &file_wire_revocations_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +167,7 @@ func (x *TimedTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimedTombstone.ProtoReflect.Descriptor instead.
 func (*TimedTombstone) Descriptor() ([]byte, []int) {
-	return file_wire_revocations_proto_rawDescGZIP(), []int{1}
+	return file_wire_revocations_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimedTombstone) GetTombstone() *Tombstone {
@@ -142,7 +196,7 @@ type ExchangeRevocationsRequest struct {
 
 func (x *ExchangeRevocationsRequest) Reset() {
 	*x = ExchangeRevocationsRequest{}
-	mi := &file_wire_revocations_proto_msgTypes[2]
+	mi := &file_wire_revocations_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +208,7 @@ func (x *ExchangeRevocationsRequest) String() string {
 func (*ExchangeRevocationsRequest) ProtoMessage() {}
 
 func (x *ExchangeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_revocations_proto_msgTypes[2]
+	mi := &file_wire_revocations_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +221,7 @@ func (x *ExchangeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_revocations_proto_rawDescGZIP(), []int{2}
+	return file_wire_revocations_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExchangeRevocationsRequest) GetSealed() []byte {
@@ -194,7 +248,7 @@ type SealedRevocations struct {
 
 func (x *SealedRevocations) Reset() {
 	*x = SealedRevocations{}
-	mi := &file_wire_revocations_proto_msgTypes[3]
+	mi := &file_wire_revocations_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +260,7 @@ func (x *SealedRevocations) String() string {
 func (*SealedRevocations) ProtoMessage() {}
 
 func (x *SealedRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_revocations_proto_msgTypes[3]
+	mi := &file_wire_revocations_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +273,7 @@ func (x *SealedRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedRevocations.ProtoReflect.Descriptor instead.
 func (*SealedRevocations) Descriptor() ([]byte, []int) {
-	return file_wire_revocations_proto_rawDescGZIP(), []int{3}
+	return file_wire_revocations_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealedRevocations) GetSealed() []byte {
@@ -233,13 +287,19 @@ var File_wire_revocations_proto protoreflect.FileDescriptor
 
 const file_wire_revocations_proto_rawDesc = "" +
 	"\n" +
-	"\x16wire/revocations.proto\x12\rholdfast.wire\x1a\x12wire/confirm.proto\x1a\x14wire/directory.proto\"\x8a\x02\n" +
+	"\x16wire/revocations.proto\x12\rholdfast.wire\x1a\x12wire/confirm.proto\x1a\x14wire/directory.proto\"\xca\x03\n" +
 	"\x10RevocationRecord\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\\\n" +
-	"\x0flast_tombstones\x18\x02 \x03(\v23.holdfast.wire.RevocationRecord.LastTombstonesEntryR\x0elastTombstones\x1a`\n" +
+	"\x0flast_tombstones\x18\x02 \x03(\v23.holdfast.wire.RevocationRecord.LastTombstonesEntryR\x0elastTombstones\x12\\\n" +
+	"\x0ftombstone_times\x18\x03 \x03(\v23.holdfast.wire.RevocationRecord.TombstoneTimesEntryR\x0etombstoneTimes\x1a`\n" +
 	"\x13LastTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.holdfast.wire.TimedTombstoneR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.holdfast.wire.TimedTombstoneR\x05value:\x028\x01\x1a`\n" +
+	"\x13TombstoneTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.holdfast.wire.TombstoneTimesR\x05value:\x028\x01\"+\n" +
+	"\x0eTombstoneTimes\x12\x19\n" +
+	"\btimes_ms\x18\x01 \x03(\x03R\atimesMs\"a\n" +
 	"\x0eTimedTombstone\x126\n" +
 	"\ttombstone\x18\x01 \x01(\v2\x18.holdfast.wire.TombstoneR\ttombstone\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"]\n" +
@@ -261,26 +321,30 @@ func file_wire_revocations_proto_rawDescGZIP() []byte {
 	return file_wire_revocations_proto_rawDescData
 }
 
-var file_wire_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_revocations_proto_goTypes = []any{
 	(*RevocationRecord)(nil),           // 0: holdfast.wire.RevocationRecord
-	(*TimedTombstone)(nil),             // 1: holdfast.wire.TimedTombstone
-	(*ExchangeRevocationsRequest)(nil), // 2: holdfast.wire.ExchangeRevocationsRequest
-	(*SealedRevocations)(nil),          // 3: holdfast.wire.SealedRevocations
-	nil,                                // 4: holdfast.wire.RevocationRecord.LastTombstonesEntry
-	(*Directory)(nil),                  // 5: holdfast.wire.Directory
-	(*Tombstone)(nil),                  // 6: holdfast.wire.Tombstone
+	(*TombstoneTimes)(nil),             // 1: holdfast.wire.TombstoneTimes
+	(*TimedTombstone)(nil),             // 2: holdfast.wire.TimedTombstone
+	(*ExchangeRevocationsRequest)(nil), // 3: holdfast.wire.ExchangeRevocationsRequest
+	(*SealedRevocations)(nil),          // 4: holdfast.wire.SealedRevocations
+	nil,                                // 5: holdfast.wire.RevocationRecord.LastTombstonesEntry
+	nil,                                // 6: holdfast.wire.RevocationRecord.TombstoneTimesEntry
+	(*Directory)(nil),                  // 7: holdfast.wire.Directory
+	(*Tombstone)(nil),                  // 8: holdfast.wire.Tombstone
 }
 var file_wire_revocations_proto_depIdxs = []int32{
-	5, // 0: holdfast.wire.RevocationRecord.directory:type_name -> holdfast.wire.Directory
-	4, // 1: holdfast.wire.RevocationRecord.last_tombstones:type_name -> holdfast.wire.RevocationRecord.LastTombstonesEntry
-	6, // 2: holdfast.wire.TimedTombstone.tombstone:type_name -> holdfast.wire.Tombstone
-	1, // 3: holdfast.wire.RevocationRecord.LastTombstonesEntry.value:type_name -> holdfast.wire.TimedTombstone
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 0: holdfast.wire.RevocationRecord.directory:type_name -> holdfast.wire.Directory
+	5, // 1: holdfast.wire.RevocationRecord.last_tombstones:type_name -> holdfast.wire.RevocationRecord.LastTombstonesEntry
+	6, // 2: holdfast.wire.RevocationRecord.tombstone_times:type_name -> holdfast.wire.RevocationRecord.TombstoneTimesEntry
+	8, // 3: holdfast.wire.TimedTombstone.tombstone:type_name -> holdfast.wire.Tombstone
+	2, // 4: holdfast.wire.RevocationRecord.LastTombstonesEntry.value:type_name -> holdfast.wire.TimedTombstone
+	1, // 5: holdfast.wire.RevocationRecord.TombstoneTimesEntry.value:type_name -> holdfast.wire.TombstoneTimes
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_revocations_proto_init() }
@@ -296,7 +360,7 @@ func file_wire_revocations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_revocations_proto_rawDesc), len(file_wire_revocations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
