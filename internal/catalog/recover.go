@@ -84,7 +84,7 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 		volume.Unknown = volume.Unknown.Subtract(seqset.Of(entry.Generation))
 		t.write(makeKey(prefixManifest, volume.ID, entry.Generation),
 			&wire.FileEntry{FileId: entry.FileId, Generation: entry.Generation, SealedSize: entry.SealedSize, Acknowledgement: acknowledgement})
-		t.forgetUnconfirmedCopy(entry.FileId)
+		t.forgetCoveredCopies(volume.ID, entry)
 	}
 }
 
@@ -125,6 +125,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 // commitFoundFile makes an unknown generation the live one of file.
 func (t *shardTransaction) commitFoundFile(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord) {
 	t.recordGeneration(volume, entry, 0)
+	t.forgetUnconfirmedCopy(entry.FileId)
 	volume.Live = volume.Live.Union(seqset.Of(entry.Generation))
 	volume.addBytes(entry.SealedSize, 1)
 	file.State, file.VolumeId, file.Generation, file.SealedSize = catalogpb.FileRecord_STATE_COMMITTED, volume.ID, entry.Generation, entry.SealedSize

@@ -165,11 +165,11 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 	if listed := t.getListedAcknowledgement(command, entry.Generation); listed != 0 {
 		record.Marks = map[uint64]*wire.MarkSummary{entry.Generation: {Acknowledged: listed}}
 	}
-	key := makeIDKey(prefixUnrecorded, entry.FileId)
-	if earlier := (&wire.RecoverVolumeRequest{}); t.hasCatalogVersion3() && t.read(key, earlier) {
-		mergeUnconfirmedCopies(record, earlier)
+	var earlierRecords []*wire.RecoverVolumeRequest
+	if t.hasCatalogVersion3() {
+		earlierRecords = t.readUnconfirmedGenerations(entry.FileId)
 	}
-	t.write(key, record)
+	t.writeUnconfirmedGenerations(entry.FileId, mergeUnconfirmedCopies(record, earlierRecords))
 }
 
 // recoverUnconfirmedCopy takes an upload for the second witness of a file, so that the copy counts toward the limit.

@@ -56,3 +56,34 @@ func TestSecondRecoveryKeepsHoldersOfUnconfirmedFile(t *testing.T) {
 		})
 	}
 }
+
+// Peers 1, 2 and 3 each have one generation of a file.
+func TestTombstoneKeepsUnconfirmedCopiesThatItDoesNotCover(t *testing.T) {
+	shard := openHistoryShard(t)
+	defer shard.close()
+	shard.restore(shard.advanceClock())
+	shard.beginTerm()
+	copies := []struct{ peerID, volumeID, generation uint64 }{{1, lostVolumeID + 1, 1}, {2, lostVolumeID, 5}, {3, lostVolumeID, 3}}
+	makeEntries := func(generation uint64) []*wire.FileEntry {
+		return []*wire.FileEntry{{FileId: makeFileID(1), Generation: generation, SealedSize: 100}}
+	}
+	for _, held := range copies {
+		requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{
+			VolumeId: held.volumeID, UnconfirmedFiles: makeEntries(held.generation),
+			Copies: []*wire.PeerCopies{{PeerId: held.peerID, Generations: []byte(seqset.Of(held.generation))}},
+		}).Err)
+	}
+	for _, step := range []struct {
+		volumeID, generation uint64
+		expectedPeerIDs      []uint64
+	}{{lostVolumeID, 2, []uint64{1, 2, 3}}, {lostVolumeID, 4, []uint64{1, 2}}, {lostVolumeID, 5, []uint64{1}}, {lostVolumeID + 1, 1, nil}} {
+		requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{VolumeId: step.volumeID, RemovedFiles: makeEntries(step.generation)}).Err)
+		counts, err := CountUnconfirmedCopies(shard.db)
+		if requireSuccess(t, err); !slices.Equal(slices.Sorted(maps.Keys(counts)), step.expectedPeerIDs) {
+			t.Fatalf("after the tombstone of %+v, the unconfirmed copies are %v", step, counts)
+		}
+		if hasCopy, err := HasUnconfirmedCopy(shard.db, makeFileID(1)); err != nil || hasCopy != (len(counts) > 0) {
+			t.Fatalf("HasUnconfirmedCopy returned %v and %v with the copies %v", hasCopy, err, counts)
+		}
+	}
+}

@@ -615,8 +615,10 @@ type RecoverVolumeRequest struct {
 	CoveredCopyPeerIds []uint64 `protobuf:"fixed64,14,rep,packed,name=covered_copy_peer_ids,json=coveredCopyPeerIds,proto3" json:"covered_copy_peer_ids,omitempty"`
 	// Tombstones that wire.MinWitnesses peers list without a MAC. It needs catalog version 3.
 	UnauthenticatedTombstones []*FileEntry `protobuf:"bytes,15,rep,name=unauthenticated_tombstones,json=unauthenticatedTombstones,proto3" json:"unauthenticated_tombstones,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Only in a shard's record of an unconfirmed file: the records of that file's other generations, latest first.
+	OtherGenerations []*RecoverVolumeRequest `protobuf:"bytes,16,rep,name=other_generations,json=otherGenerations,proto3" json:"other_generations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -750,6 +752,13 @@ func (x *RecoverVolumeRequest) GetCoveredCopyPeerIds() []uint64 {
 func (x *RecoverVolumeRequest) GetUnauthenticatedTombstones() []*FileEntry {
 	if x != nil {
 		return x.UnauthenticatedTombstones
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetOtherGenerations() []*RecoverVolumeRequest {
+	if x != nil {
+		return x.OtherGenerations
 	}
 	return nil
 }
@@ -1957,7 +1966,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xb2\b\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\x84\t\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1974,7 +1983,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\ftarget_count\x18\f \x01(\rR\vtargetCount\x12,\n" +
 	"\x12tombstone_peer_ids\x18\r \x03(\x06R\x10tombstonePeerIds\x121\n" +
 	"\x15covered_copy_peer_ids\x18\x0e \x03(\x06R\x12coveredCopyPeerIds\x12W\n" +
-	"\x1aunauthenticated_tombstones\x18\x0f \x03(\v2\x18.holdfast.wire.FileEntryR\x19unauthenticatedTombstones\x1aO\n" +
+	"\x1aunauthenticated_tombstones\x18\x0f \x03(\v2\x18.holdfast.wire.FileEntryR\x19unauthenticatedTombstones\x12P\n" +
+	"\x11other_generations\x18\x10 \x03(\v2#.holdfast.wire.RecoverVolumeRequestR\x10otherGenerations\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
@@ -2142,25 +2152,26 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	32, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
 	35, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
 	35, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
-	35, // 12: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	17, // 13: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 14: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 15: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 16: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 17: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 18: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 19: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 20: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 21: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 22: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 23: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 24: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 25: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
+	35, // 13: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	17, // 14: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 15: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 16: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 17: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 18: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 19: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 20: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 21: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 22: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 23: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 24: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 25: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 26: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
