@@ -37,8 +37,12 @@ func (e peerEvidence) showsRemoval(address string, directory *wire.Directory) bo
 	return e.latest != e.refuted && isLater(e.latest, directory) && !slices.Contains(e.latest.GatewayAddresses, address)
 }
 
+// isRemovalWitnessed also takes a later epoch for a removal until a server confirms the directory, because a restore
+// can register a removed gateway again.
 func (d *daemon) isRemovalWitnessed() bool {
-	return d.revocations.getEvidence().showsRemoval(d.config.AdvertiseAddress, d.cluster.GetDirectory())
+	evidence, directory := d.revocations.getEvidence(), d.cluster.GetDirectory()
+	return evidence.showsRemoval(d.config.AdvertiseAddress, directory) ||
+		evidence.latest.GetEpochTimeMs() > directory.GetEpochTimeMs() && !d.isDirectoryConfirmed()
 }
 
 func (d *daemon) isServing() bool { return d.isReady.Load() && !d.isRemovalWitnessed() }

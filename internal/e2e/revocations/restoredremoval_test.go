@@ -3,14 +3,21 @@
 package revocations
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
 func TestRestoreKeepsRemovalOfGateway(t *testing.T) {
@@ -41,5 +48,59 @@ func TestRestoreKeepsRemovalOfGateway(t *testing.T) {
 	c.ApplyToNodes(c.StartNode, holders[0])
 	if clustertest.Poll(confirmationPeriod, func() error { return checkSecondGateway(c, path, http.StatusOK) }) == nil {
 		t.Error("the removed gateway serves the deleted file")
+	}
+}
+
+// No gateway runs during the restore, so it registers the removed one again.
+func TestGatewayFromBeforeRestoreServesNoAnonymousRead(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.GatewayCount, options.PublicRead, options.Peers = 2, true, localcluster.GeneratePeers(3)
+	})
+	file, backupPath := c.Upload(clustertest.MakeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
+	gateways, coordinators := c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RoleCoordinator)
+	path, holders := "/v1/files/"+file.Hash, c.WaitForHolders(file, "online", 3)
+	readAnonymously := func() (status int, body string) {
+		response, _ := c.SendRequest(1, http.MethodGet, path, nil, "Authorization", "")
+		return response.StatusCode, string(response.Body)
+	}
+	c.WaitUntil(func() error { return checkSecondGateway(c, path, http.StatusOK) })
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", backupPath)
+	c.ApplyToNodes(c.KillNode, holders[0], gateways[1])
+	removeSilentGateway(c)
+	deleteFile(c, file)
+	waitForTombstoneRecord(c, holders[1], file)
+	c.ApplyToNodes(c.KillNode, gateways[0])
+	c.ApplyToNodes(c.WipeNode, coordinators...)
+	c.ApplyToNodes(c.StartNode, coordinators...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
+	c.ApplyToNodes(c.StartNode, gateways[0])
+	for _, peer := range holders[1:] {
+		c.WaitUntil(func() error {
+			// The record follows a MAC of 16 bytes.
+			sealed, err := os.ReadFile(filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-revocations"))
+			record := &wire.RevocationRecord{}
+			if err = errors.Join(err, proto.Unmarshal(sealed[min(len(sealed), 16):], record)); err == nil && record.Directory.GetEpochTimeMs() == 0 {
+				err = fmt.Errorf("the record of %s is %v; expected the restore's epoch", peer, record)
+			}
+			return err
+		})
+	}
+	c.ApplyToNodes(c.KillNode, slices.Concat(coordinators, gateways[:1])...)
+	c.ApplyToNodes(c.StartNode, gateways[1])
+	// The holder with the copy starts once the gateway has a record, or has had the time to read one.
+	_ = clustertest.Poll(2*confirmationPeriod, func() error {
+		if _, body := readAnonymously(); !strings.Contains(body, "not registered") {
+			return errors.New(body)
+		}
+		return nil
+	})
+	c.ApplyToNodes(c.StartNode, holders[0])
+	if clustertest.Poll(confirmationPeriod, func() error {
+		if status, _ := readAnonymously(); status != http.StatusOK {
+			return fmt.Errorf("the read has status %d", status)
+		}
+		return nil
+	}) == nil {
+		t.Error("the gateway serves the deleted file")
 	}
 }
