@@ -27,6 +27,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
 	t.skipEarlierNumbers(volume)
 	unknown, live := volume.Unknown, volume.Live
+	holders := slices.Concat(command.Copies, t.listUnconfirmedHolders(command))
 	t.adoptMarks(volume, command)
 	for _, entry := range command.RemovedFiles {
 		if t.deleteInheritedFile(volume, entry, command) {
@@ -62,7 +63,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	}
 	// A new holder starts without a slot, so the copy limit holds. The leader admits it as a returning one.
 	decided := unknown.Subtract(volume.Unknown)
-	for _, copies := range command.Copies {
+	for _, copies := range holders {
 		t.applyCopyUpdate(volume, &catalogpb.CopyUpdate{PeerId: copies.PeerId, Listed: []byte(decided.Intersect(seqset.Set(copies.Generations)))})
 	}
 	if len(command.RemovedFiles) > 0 || outcome.RecoveredCount+outcome.MergedCount+outcome.DeletedCount > 0 {

@@ -79,3 +79,18 @@ func (t *shardTransaction) forgetCoveredCopies(volumeID uint64, decided *wire.Fi
 		return coversAll || record.VolumeId == volumeID && record.Files[0].Generation <= decided.Generation
 	}))
 }
+
+// listUnconfirmedHolders returns the copies of command.Files that earlier runs of recover have verified.
+func (t *shardTransaction) listUnconfirmedHolders(command *wire.RecoverVolumeRequest) (holders []*wire.PeerCopies) {
+	if !t.hasCatalogVersion3() {
+		return nil
+	}
+	for _, entry := range command.Files {
+		for _, record := range t.readUnconfirmedGenerations(entry.FileId) {
+			if record.VolumeId == command.VolumeId && record.Files[0].Generation == entry.Generation {
+				holders = append(holders, record.Copies...)
+			}
+		}
+	}
+	return holders
+}

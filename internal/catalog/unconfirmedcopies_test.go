@@ -87,3 +87,20 @@ func TestTombstoneKeepsUnconfirmedCopiesThatItDoesNotCover(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveredFileKeepsHolderOfEarlierRun(t *testing.T) {
+	shard := openHistoryShard(t)
+	defer shard.close()
+	shard.restore(shard.advanceClock())
+	shard.beginTerm()
+	entries, generations := []*wire.FileEntry{{FileId: makeFileID(1), Generation: 1, SealedSize: 100}}, []byte(seqset.Of(1))
+	requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{
+		VolumeId: lostVolumeID, UnconfirmedFiles: entries, Copies: []*wire.PeerCopies{{PeerId: 1, Generations: generations}},
+	}).Err)
+	requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{
+		VolumeId: lostVolumeID, Files: entries, Copies: []*wire.PeerCopies{{PeerId: 2, Generations: generations}, {PeerId: 3, Generations: generations}},
+	}).Err)
+	if holder := shard.GetVolume(lostVolumeID).FindPeer(1); holder == nil || !holder.HasFile(1) {
+		t.Errorf("peer 1 is the holder %+v; expected one with generation 1", holder)
+	}
+}
