@@ -6,6 +6,9 @@ A search found the same gap in conditional changes, parts, aborts, the other cha
   deletes set too. It refuses the attempt if the condition holds and the change would have an effect. The gateway then probes, and sends the next attempt.
 - **Buckets, and a delete by hash that names no version.** These have no such time and are normally quick, so the gateway probes after any silence, once it has read what they replace.
 
+A second model tester showed that a change which had passed one probe was never checked again, so a later attempt replaced a put that followed the client's power loss. The silence now starts again 250 ms after a probe
+(`TestChangeThatPassedProbeKeepsLaterUpload`). Starting it at the last acknowledgement, up to 2 s earlier, would refuse every slow change of a busy key, so a write that begins in that interval is not covered.
+
 **Rejected.** A probe after any silence for every change would refuse each upload that takes over 9 s to reach its peers.
 
 **Tests.** `TestCopyOfSilentClientKeepsLaterDelete`, `TestSelfCopyOfSilentClientKeepsLaterMetadata`, `TestBucketDeleteOfSilentClientKeepsLaterUpload` and

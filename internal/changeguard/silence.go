@@ -28,6 +28,14 @@ func GetSilence(ctx context.Context) (start, end time.Time) {
 	return end.Add(silenceMargin - idleTime), end
 }
 
+// GetSilenceAfter is GetSilence for a client that passed ProbeClient at probedAt, which may be zero.
+func GetSilenceAfter(ctx context.Context, probedAt time.Time) (start, end time.Time) {
+	if start, end = GetSilence(ctx); start.Before(probedAt.Add(silenceMargin)) {
+		start = probedAt.Add(silenceMargin)
+	}
+	return start, end
+}
+
 // ProbeSilentClient calls ProbeClient after any silence. It is for a change that cannot tell the age of what it replaces, and
 // follows the read of that state.
 func ProbeSilentClient(ctx context.Context) error {

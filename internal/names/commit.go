@@ -160,6 +160,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		changeguard.WaitForDisconnect(ctx)
 	}
 	name, skipsProbe := Name{change.Bucket, change.Key}, precondition != nil
+	var probedAt time.Time
 	checkVersion := func() error {
 		if precondition != nil {
 			if err := precondition(); err != nil {
@@ -171,7 +172,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			return nil
 		case changeguard.NeedsVersion(ctx):
 			return s.CheckVersion(ctx, name)
-		case skipsProbe || s.hasCatalogVersion3():
+		case skipsProbe || !probedAt.IsZero() || s.hasCatalogVersion3():
 			return nil // From that version, the shard checks SilentSinceMs.
 		}
 		return s.checkSilence(ctx, name)
@@ -180,7 +181,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, sequence, deadline, 0
-			if start, end := changeguard.GetSilence(ctx); sequence != nil && !skipsProbe && start.Before(end) {
+			if start, end := changeguard.GetSilenceAfter(ctx, probedAt); sequence != nil && !skipsProbe && start.Before(end) {
 				change.SilentSinceMs = start.UnixMilli()
 			}
 			return s.submitChange(ctx, shard, change)
@@ -189,7 +190,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			if err := probeClient(ctx); err != nil {
 				return nil, err
 			}
-			skipsProbe, startedAt = true, time.Now()
+			probedAt, startedAt = time.Now(), time.Now()
 			continue
 		}
 		switch result.GetStatus() {
