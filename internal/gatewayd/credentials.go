@@ -49,6 +49,12 @@ func (d *daemon) isServing() bool { return d.isReady.Load() && !d.isRemovalWitne
 
 // permitsReads reports whether the peers substitute for a server's confirmation of directory and of the gateway's tombstones.
 func (e peerEvidence) permitsReads(address string, directory *wire.Directory, hasTombstone func(*wire.Tombstone) bool) bool {
+	// Earlier catalog versions do not list the revoked credentials.
+	return directory.HasCatalogVersion(wire.CatalogVersion3) && e.confirmsDisk(address, directory) && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
+}
+
+// confirmsDisk reports whether the peers' quorum has answered, and no record shows a later epoch or the removal of the gateway at address.
+func (e peerEvidence) confirmsDisk(address string, directory *wire.Directory) bool {
 	// Deletes do not wait for a gateway that was removed.
 	if !slices.Contains(directory.GetGatewayAddresses(), address) || e.showsRemoval(address, directory) {
 		return false
@@ -57,14 +63,27 @@ func (e peerEvidence) permitsReads(address string, directory *wire.Directory, ha
 	if e.recordCount >= sufficientPeerCount {
 		delay = min(directory.GetSettings().GetHeartbeatInterval(), maxReconnectDelay) + reconnectMargin
 	}
-	// Earlier catalog versions do not list the revoked credentials.
-	return e.hasQuorum() && time.Since(e.firstRecordTime) >= delay && directory.HasCatalogVersion(wire.CatalogVersion3) &&
-		e.latest.GetEpochTimeMs() <= directory.EpochTimeMs && (e.lastTombstone == nil || hasTombstone(e.lastTombstone.Tombstone))
+	return e.hasQuorum() && time.Since(e.firstRecordTime) >= delay && e.latest.GetEpochTimeMs() <= directory.EpochTimeMs
+}
+
+// showsEarlierRelease reports whether no quorum can exist because of the peers' release: one has answered that it keeps no
+// record, and so has every recent peer, if the disk lists any.
+func (e peerEvidence) showsEarlierRelease() bool {
+	return e.answerCount > e.recordCount && e.recentDowngradeCount == e.recentCount
+}
+
+// confirmsTombstones accepts a server's confirmation of directory in place of a quorum that cannot exist.
+func (e peerEvidence) confirmsTombstones(address string, directory *wire.Directory, isDirectoryConfirmed bool) bool {
+	if isDirectoryConfirmed {
+		return e.showsEarlierRelease() || e.confirmsDisk(address, directory)
+	}
+	return directory.HasCatalogVersion(wire.CatalogVersion3) && e.confirmsDisk(address, directory)
 }
 
 // isDiskConfirmed is gateway.Config.IsDiskConfirmed. The gateway compares each shard's tombstones with the records itself.
 func (d *daemon) isDiskConfirmed() bool {
-	return d.revocations.getEvidence().permitsReads(d.config.AdvertiseAddress, d.cluster.GetDirectory(), func(*wire.Tombstone) bool { return true })
+	isDirectoryConfirmed := d.isDirectoryConfirmed() && !d.awaitsPeers()
+	return d.revocations.getEvidence().confirmsTombstones(d.config.AdvertiseAddress, d.cluster.GetDirectory(), isDirectoryConfirmed)
 }
 
 // followPeerEvidence accepts credentials for reads while the peers permit it, until a server confirms the directory or ctx ends.

@@ -53,3 +53,34 @@ func TestRestartedPeersAreNoQuorum(t *testing.T) {
 		t.Error("peers with new boot IDs are a quorum; expected none")
 	}
 }
+
+func TestServerConfirmsTombstonesOnlyIfNoQuorumCanExist(t *testing.T) {
+	for name, test := range map[string]struct {
+		storedBootIDs                  map[uint64]uint64
+		onlineIDs                      []uint64
+		isDirectoryConfirmed, expected bool
+	}{
+		"earlier release":                 {nil, []uint64{4, 5, 6}, true, true},
+		"earlier release without server":  {nil, []uint64{4, 5, 6}, false, false},
+		"first peer upgrades":             {nil, []uint64{1, 5, 6}, true, true},
+		"downgraded peers":                {map[uint64]uint64{4: 1, 5: 1}, []uint64{4, 5, 6}, true, true},
+		"no peer":                         {nil, nil, true, false},
+		"upgraded peers that are unknown": {nil, []uint64{1, 2, 3}, true, false},
+		"upgraded peer is offline":        {map[uint64]uint64{1: 1}, []uint64{4, 5, 6}, true, false},
+		"upgraded peer has restarted":     {map[uint64]uint64{1: 2}, []uint64{1, 5, 6}, true, false},
+		"quorum":                          {map[uint64]uint64{1: 1}, []uint64{1, 2, 3}, true, true},
+		"quorum without server":           {map[uint64]uint64{1: 1}, []uint64{1, 2, 3}, false, false},
+	} {
+		exchange := &revocationExchange{peers: mixedPeers{bootIDs: map[uint64]uint64{}}, answered: map[uint64]bool{}, adoptRevocations: func(*wire.Directory) {}}
+		exchange.setRecentPeers(test.storedBootIDs)
+		for _, peerID := range test.onlineIDs {
+			testutil.RequireNoError(t, exchange.exchangeRecord(t.Context(), peerID, 1, &wire.RevocationRecord{Directory: extractRevocations(nil)}))
+		}
+		// The directory is of a released catalog version.
+		evidence, directory := exchange.getEvidence(), &wire.Directory{GatewayAddresses: []string{"own"}}
+		evidence.firstRecordTime = evidence.firstRecordTime.Add(-absentPeerTimeout)
+		if actual := evidence.confirmsTombstones("own", directory, test.isDirectoryConfirmed); actual != test.expected {
+			t.Errorf("%s: confirmsTombstones returned %t; expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -85,6 +85,8 @@ type peerEvidence struct {
 	firstRecordTime          time.Time
 	// recentCount is the size of recentBootIDs, and recentRecordCount of those processes have answered.
 	recentCount, recentRecordCount int
+	// recentDowngradeCount of the recent peers have answered from a release that keeps no record.
+	recentDowngradeCount int
 	// latest is the latest record's directory, or nil.
 	latest *wire.Directory
 	// refuted is what latest was when the gateway last had every lease. The coordinators' directory replaces that record, which may be of a lost history.
@@ -324,6 +326,8 @@ func (e *revocationExchange) countAnswer(peerID, bootID uint64, stored *wire.Rev
 		// A peer that has restarted since may have been off during a delete or a revocation.
 		if stored != nil && bootID != 0 && e.recentBootIDs[peerID] == bootID {
 			evidence.recentRecordCount++
+		} else if stored == nil && e.recentBootIDs[peerID] != 0 {
+			evidence.recentDowngradeCount++
 		}
 	}
 	if isLater(stored.GetDirectory(), evidence.latest) {
