@@ -129,10 +129,13 @@ func (t *tombstoneSources) copyPages(address string, source *tombstoneSource) er
 		if len(page.Tombstones) < tombstonePageSize {
 			sourceMark := computeLoadMark(start.directory, address)
 			for _, s := range g.listStartedShards() {
-				// The source's confirmed disk is no better than this one, which a later peer may still show to be old.
-				isConfirmed := page.ConfirmedLoadMarks[s.index] == sourceMark && s.getTombstoneState() < tombstonesUnconfirmed
-				if sourceMark != 0 && (page.LoadMarks[s.index] == sourceMark || isConfirmed) {
+				isConfirmed, state := page.ConfirmedLoadMarks[s.index] == sourceMark, s.getTombstoneState()
+				switch {
+				case sourceMark == 0:
+				case page.LoadMarks[s.index] == sourceMark || isConfirmed && state < tombstonesUnconfirmed:
 					g.markLoaded(s.index, start)
+				case isConfirmed && state == tombstonesUnconfirmed:
+					g.supplementMark(s.index, start)
 				}
 			}
 			return nil

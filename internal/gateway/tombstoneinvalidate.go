@@ -60,6 +60,17 @@ func (g *Gateway) markLoaded(shardIndex uint32, start loadStart) {
 	}
 }
 
+// supplementMark follows the addition of a shard's tombstones from a source that is probably complete. Unlike markLoaded, it
+// advances no time, so a later peer can still show that the disk is old.
+func (g *Gateway) supplementMark(shardIndex uint32, start loadStart) {
+	l := g.tombstones
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if start.invalidationCount == l.invalidationCount {
+		l.supplementedMarks[shardIndex] = start.mark
+	}
+}
+
 // hasLoadMark reports whether the shard's tombstones were loaded during the gateway's current registration.
 func (s *shard) hasLoadMark() bool {
 	l, expected := s.gateway.tombstones, computeLoadMark(s.gateway.cluster.GetDirectory(), s.gateway.address)
@@ -122,6 +133,7 @@ func (g *Gateway) InvalidateTombstones() error {
 	l.invalidationCount++
 	clear(l.loadMarks)
 	clear(l.loadedShards)
+	clear(l.supplementedMarks)
 	l.mutex.Unlock()
 	return l.syncFile()
 }

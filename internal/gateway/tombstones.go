@@ -86,6 +86,8 @@ type tombstoneLog struct {
 	// loadMarks has each shard's load mark; see tombstoneinvalidate.go.
 	loadMarks         map[uint32]uint64
 	invalidationCount uint64
+	// supplementedMarks has, by shard, the load mark that was current at supplementMark.
+	supplementedMarks map[uint32]uint64
 	// loadedShards has the shards, of loadedShardCount, that got their marks since the start. changedShards has those of
 	// them whose change time must advance; see tombstonetimes.go.
 	loadedShards, changedShards map[uint32]bool
@@ -101,7 +103,7 @@ func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
 	return &tombstoneLog{
 		path: path, retainedCount: retainedCount, evictionLength: 2 * retainedCount,
 		entries: map[crypt.FileID][]tombstoneEntry{}, loadReceipts: map[uint32]uint64{},
-		loadMarks: map[uint32]uint64{}, fileLoadMarks: map[uint32]uint64{},
+		loadMarks: map[uint32]uint64{}, fileLoadMarks: map[uint32]uint64{}, supplementedMarks: map[uint32]uint64{},
 		loadedShards: map[uint32]bool{}, changedShards: map[uint32]bool{}, times: shardTimes{},
 	}
 }

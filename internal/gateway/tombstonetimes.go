@@ -126,6 +126,9 @@ const (
 	tombstonesLost
 	// tombstonesUnconfirmed means that the mark is from a disk which may be old.
 	tombstonesUnconfirmed
+	// tombstonesSupplemented means that such a disk has gained the tombstones of a source that is probably complete. The mark
+	// is not offered to other gateways, because it would return to a source that the peers later show to be old.
+	tombstonesSupplemented
 	// tombstonesConfirmed means that the mark is from a disk which the peers' quorum has confirmed.
 	tombstonesConfirmed
 	// tombstonesLoaded means that the shard was loaded since the gateway's start.
@@ -139,6 +142,7 @@ func (s *shard) getTombstoneState() tombstoneState {
 	}
 	l.mutex.RLock()
 	isLoaded, timeMs := l.loadedShards[s.index], l.times.getLatest(s.index)
+	isSupplemented := l.supplementedMarks[s.index] != 0 && l.supplementedMarks[s.index] == l.loadMarks[s.index]
 	l.mutex.RUnlock()
 	if isLoaded {
 		return tombstonesLoaded
@@ -150,6 +154,8 @@ func (s *shard) getTombstoneState() tombstoneState {
 		return tombstonesLost
 	case isConfirmed:
 		return tombstonesConfirmed
+	case isSupplemented:
+		return tombstonesSupplemented
 	}
 	return tombstonesUnconfirmed
 }
@@ -159,7 +165,16 @@ func (g *Gateway) HasUsableLoadMark() bool {
 	return slices.ContainsFunc(g.listStartedShards(), func(s *shard) bool { return s.getTombstoneState() >= tombstonesUnconfirmed })
 }
 
-// HasUnconfirmedLoadMark reports whether some shard's load mark is from the disk, which the peers have neither confirmed nor shown to be old.
+// HasUnconfirmedLoadMark reports whether some shard's load mark is from the disk, which nothing has confirmed, supplemented or shown to be old.
 func (g *Gateway) HasUnconfirmedLoadMark() bool {
 	return slices.ContainsFunc(g.listStartedShards(), func(s *shard) bool { return s.getTombstoneState() == tombstonesUnconfirmed })
+}
+
+// NeedsStoredPeers reports whether some shard's load mark is from a disk that the stored recent peers have yet to confirm.
+// A supplement does not end that, because it lasts only for this run.
+func (g *Gateway) NeedsStoredPeers() bool {
+	return slices.ContainsFunc(g.listStartedShards(), func(s *shard) bool {
+		state := s.getTombstoneState()
+		return state == tombstonesUnconfirmed || state == tombstonesSupplemented
+	})
 }

@@ -96,6 +96,48 @@ func TestConfirmedDiskServesAndOffersItsMarks(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedDiskServesBesideConfirmedGateway(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		source := c.startGateway(t, Config{})
+		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
+		config := restoreOldDisk(t, c, g, deleted)
+		source.Close()
+		c.startGateway(t, Config{Address: source.address, TombstonePath: source.tombstones.path})
+		g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath, IsDiskConfirmed: func() bool { return false }})
+		expectRead(t, g, kept, nil)
+		expectRead(t, g, deleted, ErrUnavailable)
+	})
+}
+
+func TestTwoOldDisksDoNotExemptEachOtherFromLaterRecords(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		other := c.startGateway(t, Config{})
+		time.Sleep(revalidationDelay)
+		other.Close()
+		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
+		config := restoreOldDisk(t, c, g, deleted)
+		var hasRecord atomic.Bool
+		getTimes := func() []int64 {
+			if hasRecord.Load() {
+				return config.GetWitnessedTombstoneTimes()
+			}
+			return nil
+		}
+		g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath, GetWitnessedTombstoneTimes: getTimes})
+		other = c.startGateway(t, Config{
+			Address: other.address, TombstonePath: other.tombstones.path, GetWitnessedTombstoneTimes: getTimes, IsDiskConfirmed: func() bool { return false },
+		})
+		expectRead(t, other, kept, nil)
+		if page, err := other.listTombstones(t.Context(), &wire.ListTombstonesRequest{}); err != nil || len(page.LoadMarks)+len(page.ConfirmedLoadMarks) > 0 {
+			t.Errorf("listTombstones returned %v, %v; expected no marks", page, err)
+		}
+		hasRecord.Store(true)
+		time.Sleep(2 * tombstoneRetryInterval)
+		expectRead(t, g, deleted, ErrUnavailable)
+		expectRead(t, other, deleted, ErrUnavailable)
+	})
+}
+
 func TestReplacedDiskServesLoadedShardAfterRestart(t *testing.T) {
 	for name, clockStep := range map[string]time.Duration{"steady clock": 0, "clock set back": time.Hour} {
 		t.Run(name, func(t *testing.T) {

@@ -152,7 +152,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
-		AreTombstonesConfirmed: func() bool { return !d.files.HasUnconfirmedLoadMark() },
+		AreTombstonesConfirmed: func() bool { return !d.files.NeedsStoredPeers() },
 	})
 	d.startTime, d.revocations = time.Now(), &revocationExchange{
 		key: config.Cluster.Key, address: config.AdvertiseAddress, peers: d.peers, getOwnRecord: d.newRecordSource(),
