@@ -16,6 +16,8 @@ import (
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
 	mux.WrapHandler(wire.Lookup.ID, c.checkEpoch)
+	wire.ListReplicaDeadCopies.Handle(mux, c.listReplicaDeadCopies)
+	mux.WrapHandler(wire.ListReplicaDeadCopies.ID, c.checkEpoch)
 	wire.ShareConfirmation.Handle(mux, c.shareConfirmation)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)

@@ -192,6 +192,7 @@ func (g *Gateway) startShards(directory *wire.Directory) {
 			shards[index] = newShard(g, uint32(index))
 			g.startGoroutine(shards[index].watchDeletes)
 			g.startGoroutine(func() { shards[index].syncTombstones(uint32(len(shards))) })
+			g.startGoroutine(shards[index].supplementFromReplicas)
 			g.startGoroutine(shards[index].reports.sendBatches)
 			g.startGoroutine(shards[index].writes.sendBatches)
 		}

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/crypt"
@@ -22,6 +24,9 @@ const (
 	minTombstoneSyncInterval = 100 * time.Millisecond
 	// tombstoneReloadInterval covers aborted uploads, which are not among a shard's deletes.
 	tombstoneReloadInterval = 10 * time.Minute
+	// replicaLoadDelay lets the running peers reconnect first, whose records may show a delete that a replica has missed.
+	replicaLoadDelay   = 6 * time.Second
+	replicaPageTimeout = 5 * time.Second
 )
 
 // syncTombstoneFile makes new records durable until the gateway closes, and once more then.
@@ -91,6 +96,58 @@ func (s *shard) loadTombstones(shardCount uint32) error {
 			return nil
 		}
 		request = &wire.ListDeadCopiesRequest{Shard: s.index, Cursor: page.NextCursor}
+	}
+}
+
+// supplementFromReplicas adds the tombstones of the running replicas to a disk that may be old, so that the reads which those
+// permit continue after they stop. It returns once the shard is loaded or supplemented, or the gateway closes.
+func (s *shard) supplementFromReplicas() {
+	g, supplementTime := s.gateway, time.Now().Add(replicaLoadDelay)
+	for hasCopied := false; syncutil.Sleep(g.ctx, tombstoneRetryInterval); {
+		state, isDue := s.getTombstoneState(), !time.Now().Before(supplementTime)
+		if state == tombstonesLoaded || hasCopied && state > tombstonesUnconfirmed {
+			return
+		}
+		// The first copy does not await supplementTime, because public reads and a confirmed disk do not.
+		if state < tombstonesUnconfirmed || hasCopied && !isDue {
+			continue
+		}
+		start := g.beginLoad()
+		if s.copyFromReplicas() {
+			if hasCopied = true; isDue {
+				g.supplementMark(s.index, start)
+			}
+		}
+	}
+}
+
+// copyFromReplicas reports whether some replica has sent all of its tombstones.
+func (s *shard) copyFromReplicas() bool {
+	var hasSource atomic.Bool
+	var copies sync.WaitGroup
+	for _, replica := range s.gateway.cluster.ListReplicas(wire.GetShardGroup(s.index)) {
+		copies.Go(func() {
+			if s.copyReplicaTombstones(replica) == nil {
+				hasSource.Store(true)
+			}
+		})
+	}
+	copies.Wait()
+	return hasSource.Load()
+}
+
+// copyReplicaTombstones fails for a coordinator of an earlier release.
+func (s *shard) copyReplicaTombstones(replica link.Caller) error {
+	for cursor := []byte(nil); ; {
+		ctx, cancel := context.WithTimeout(s.gateway.ctx, replicaPageTimeout)
+		page, err := wire.ListReplicaDeadCopies.Call(ctx, replica, &wire.ListDeadCopiesRequest{Shard: s.index, Cursor: cursor})
+		cancel()
+		if err == nil {
+			err = s.gateway.addTombstones(page.Tombstones, false)
+		}
+		if cursor = page.GetNextCursor(); err != nil || len(cursor) == 0 {
+			return err
+		}
 	}
 }
 

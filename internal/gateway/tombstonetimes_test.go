@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/testutil"
@@ -102,8 +104,10 @@ func TestUnconfirmedDiskServesBesideConfirmedGateway(t *testing.T) {
 		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
 		config := restoreOldDisk(t, c, g, deleted)
 		source.Close()
+		c.getGateway(g.address).(*mockNode).isStopped.Store(true)
 		c.startGateway(t, Config{Address: source.address, TombstonePath: source.tombstones.path})
 		g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath, IsDiskConfirmed: func() bool { return false }})
+		time.Sleep(2 * tombstoneRetryInterval)
 		expectRead(t, g, kept, nil)
 		expectRead(t, g, deleted, ErrUnavailable)
 	})
@@ -113,9 +117,12 @@ func TestTwoOldDisksDoNotExemptEachOtherFromLaterRecords(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		other := c.startGateway(t, Config{})
 		time.Sleep(revalidationDelay)
-		other.Close()
+		snapshot, err := os.ReadFile(other.tombstones.path)
 		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
 		config := restoreOldDisk(t, c, g, deleted)
+		other.Close()
+		c.getGateway(other.address).(*mockNode).isStopped.Store(true)
+		testutil.RequireNoError(t, errors.Join(err, os.WriteFile(other.tombstones.path, snapshot, 0o600)))
 		var hasRecord atomic.Bool
 		getTimes := func() []int64 {
 			if hasRecord.Load() {
@@ -127,14 +134,71 @@ func TestTwoOldDisksDoNotExemptEachOtherFromLaterRecords(t *testing.T) {
 		other = c.startGateway(t, Config{
 			Address: other.address, TombstonePath: other.tombstones.path, GetWitnessedTombstoneTimes: getTimes, IsDiskConfirmed: func() bool { return false },
 		})
+		time.Sleep(2 * tombstoneRetryInterval)
 		expectRead(t, other, kept, nil)
 		if page, err := other.listTombstones(t.Context(), &wire.ListTombstonesRequest{}); err != nil || len(page.LoadMarks)+len(page.ConfirmedLoadMarks) > 0 {
 			t.Errorf("listTombstones returned %v, %v; expected no marks", page, err)
 		}
+		// No page from before the record may be in flight.
+		synctest.Wait()
 		hasRecord.Store(true)
 		time.Sleep(2 * tombstoneRetryInterval)
 		expectRead(t, g, deleted, ErrUnavailable)
 		expectRead(t, other, deleted, ErrUnavailable)
+	})
+}
+
+// serveReplicaTombstone makes the follower list tombstone on its second page.
+func serveReplicaTombstone(c *mockCluster, tombstone *wire.Tombstone) {
+	wire.ListReplicaDeadCopies.Handle(c.follower.mux, func(_ context.Context, request *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+		if len(request.Cursor) == 0 {
+			return &wire.ListDeadCopiesResponse{NextCursor: []byte{1}}, nil
+		}
+		return &wire.ListDeadCopiesResponse{Tombstones: []*wire.Tombstone{tombstone}}, nil
+	})
+}
+
+// A server confirms the disk of a gateway whose peers keep no record.
+func TestOldDiskWithPeersOfEarlierRelease(t *testing.T) {
+	for name, hasReplica := range map[string]bool{"running replica": true, "no replica": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				file := c.addClaimedFile()
+				config := restoreOldDisk(t, c, g, file)
+				serveReplicaTombstone(c, config.GetWitnessedTombstone().Tombstone)
+				c.follower.isStopped.Store(!hasReplica)
+				g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath})
+				time.Sleep(2 * tombstoneRetryInterval)
+				if hasReplica {
+					expectRead(t, g, file, ErrUnavailable)
+					return
+				}
+				var symptom error
+				if _, err := readRange(t.Context(), g, file, 0, -1); err == nil {
+					symptom = errors.New("the deleted file is served")
+				}
+				testutil.ExpectFailure(t, "an old disk whose peers keep no record", symptom)
+			})
+		})
+	}
+}
+
+func TestReplicaSupplementsUnconfirmedDisk(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
+		config := restoreOldDisk(t, c, g, deleted)
+		serveReplicaTombstone(c, config.GetWitnessedTombstone().Tombstone)
+		g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath, IsDiskConfirmed: func() bool { return false }})
+		time.Sleep(2 * replicaLoadDelay)
+		expectRead(t, g, kept, ErrUnavailable)
+		c.follower.isStopped.Store(false)
+		time.Sleep(2 * replicaPageTimeout)
+		c.stopCoordinators()
+		expectRead(t, g, kept, nil)
+		expectRead(t, g, deleted, ErrUnavailable)
+		if !g.NeedsStoredPeers() {
+			t.Error("NeedsStoredPeers is false after a supplement; expected true")
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
@@ -97,4 +98,34 @@ func TestCoordinatorWithoutQuorumDoesNotConfirmOldTombstones(t *testing.T) {
 			t.Fatalf("start %d: the gateway serves the deleted file from an old disk", start+1)
 		}
 	}
+}
+
+func TestRestartedGatewayServesFileAfterLastReplicaStops(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.GatewayCount, options.Peers = 3, 1, localcluster.GeneratePeers(3)
+		options.Settings.ShardCount, options.Settings.ReplicaCount = 1, 3
+	})
+	file, id := uploadToShard(c, 0)
+	waitForRecentPeers(c)
+	c.WaitUntil(func() error {
+		for _, replica := range c.Client().ListReplicas(wire.GetShardGroup(0)) {
+			if answer, _ := wire.Lookup.Call(t.Context(), replica, &wire.LookupRequest{FileId: id}); !answer.GetFound() {
+				return errors.New("a replica lacks the file")
+			}
+		}
+		return nil
+	})
+	restarted, coordinators := slices.Concat(c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RolePeer)), c.ListNodes(localcluster.RoleCoordinator)
+	c.ApplyToNodes(c.KillNode, slices.Concat(restarted, coordinators[1:])...)
+	c.ApplyToNodes(c.StartNode, restarted...)
+	// The gateway searches the peers for an unknown file only once it has the replica's tombstones.
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(0, http.MethodGet, "/v1/files/"+strings.Repeat("0", 64), nil)
+		if err == nil && !strings.Contains(string(response.Body), "no current copy was found") {
+			err = errors.New(string(response.Body))
+		}
+		return err
+	})
+	c.ApplyToNodes(c.KillNode, coordinators[0])
+	c.WaitUntil(func() error { return c.CheckRead(file) })
 }
