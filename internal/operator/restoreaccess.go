@@ -42,7 +42,8 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 }
 
 // removeGateways repeats the removals that followed the backup. Deletes have not awaited those gateways since, and only
-// a directory that lacks them makes them stop serving. A directory of a later epoch can lack a gateway that was never removed.
+// a directory that lacks them makes them stop serving. A directory of a later epoch can lack a gateway that was never removed,
+// so only the addresses that its restore source knows count.
 func removeGateways(merged, saved *wire.Directory, answers []*wire.Directory) {
 	latest := saved
 	for _, answer := range answers {
@@ -50,10 +51,13 @@ func removeGateways(merged, saved *wire.Directory, answers []*wire.Directory) {
 			latest = answer
 		}
 	}
-	if latest == saved || latest.Epoch != saved.Epoch {
+	if latest == saved {
 		return
 	}
-	merged.GatewayAddresses = slices.DeleteFunc(merged.GatewayAddresses, func(address string) bool { return !slices.Contains(latest.GatewayAddresses, address) })
+	merged.GatewayAddresses = slices.DeleteFunc(merged.GatewayAddresses, func(address string) bool {
+		isKnown := latest.Epoch == saved.Epoch || slices.Contains(latest.RestoreSource.GetKnownGatewayAddresses(), address)
+		return isKnown && !slices.Contains(latest.GatewayAddresses, address)
+	})
 }
 
 // isLaterDirectory reports whether answer may have changes that saved lacks. Only versions of one epoch are comparable.

@@ -17,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -103,4 +104,49 @@ func TestGatewayFromBeforeRestoreServesNoAnonymousRead(t *testing.T) {
 	}) == nil {
 		t.Error("the gateway serves the deleted file")
 	}
+}
+
+// restoreAfterRemoval returns an error if the removed gateway is registered after restoreCount restores of an earlier backup.
+func restoreAfterRemoval(t *testing.T, restoreCount int, stopsFirstGateway bool) error {
+	c := startCluster(t, 2)
+	file, backupPath := c.Upload(clustertest.MakeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
+	gateways, coordinators := c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RoleCoordinator)
+	holders := c.WaitForHolders(file, "online", 3)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", backupPath)
+	c.ApplyToNodes(c.KillNode, gateways[1])
+	removeSilentGateway(c)
+	deleteFile(c, file)
+	waitForTombstoneRecord(c, holders[1], file)
+	for range restoreCount {
+		if stopsFirstGateway {
+			c.ApplyToNodes(c.KillNode, gateways[0])
+		}
+		c.ApplyToNodes(c.WipeNode, coordinators...)
+		c.ApplyToNodes(c.StartNode, coordinators...)
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
+		if stopsFirstGateway {
+			c.ApplyToNodes(c.StartNode, gateways[0])
+		}
+		// The upload shows that the first gateway has the restore's directory.
+		c.WaitUntil(func() error {
+			response, err := c.SendRequest(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100))
+			if err == nil && response.StatusCode != http.StatusCreated {
+				err = fmt.Errorf("the upload has status %d", response.StatusCode)
+			}
+			return err
+		})
+	}
+	var list struct{ Gateways []struct{ Address string } }
+	if c.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list"); len(list.Gateways) != 1 {
+		return fmt.Errorf("the gateways are %+v; expected only the first", list.Gateways)
+	}
+	return nil
+}
+
+func TestRepeatedRestoreKeepsRemovalOfGateway(t *testing.T) {
+	testutil.RequireNoError(t, restoreAfterRemoval(t, 2, false))
+}
+
+func TestRestoreWithoutRunningGatewayKeepsRemoval(t *testing.T) {
+	testutil.ExpectFailure(t, "a restore that no gateway answers registers a removed gateway again", restoreAfterRemoval(t, 1, true))
 }
