@@ -155,6 +155,9 @@ func (s *Store) runProbes(ctx context.Context) {
 				err = s.findChangedPacks()
 			}
 			s.setFailing(err)
+		} else if s.isReadOnly.Load() {
+			// Leaders omit this peer from uploads until it reports a writable disk.
+			s.setFailing(s.checkDisk())
 		}
 		s.updateFreeSpace()
 		isNearQuota := s.isNearQuota()

@@ -195,6 +195,21 @@ func TestReadOnlyDiskFailsRemovalProbe(t *testing.T) {
 	})
 }
 
+func TestNextProbeFindsWritableDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRunningFixture(t)
+		f.storeFiles(makeFile(1, 1, 100))
+		f.failOperations(syscall.EROFS, "create", "write", "sync", "sync-directory", "rename", "remove", "punch")
+		f.restart()
+		time.Sleep(2 * syncProbeInterval)
+		f.expectTrue(f.probeServing() && !f.GetHealth().Accepting, "the read-only disk is not serving, or is accepting")
+
+		f.disk.setIntercept(nil)
+		time.Sleep(minProbeInterval)
+		f.expectTrue(f.probeServing() && f.GetHealth().Accepting, "the writable disk is not serving and accepting")
+	})
+}
+
 func TestUnreadableReadOnlyDiskIsFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, file := newRunningFixture(t), makeFile(1, 1, 100)

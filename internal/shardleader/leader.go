@@ -88,6 +88,7 @@ type Leader struct {
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
 	// markFailures has the IDs of the peers that have made an acknowledgement fail, and have been part of none since.
+	// Each value is whether the peer accepted writes at that failure.
 	markFailures sync.Map
 	// hashDeletes has the references, as strings, and the uploadKeys that are being removed for a delete by hash.
 	hashDeletes sync.Map

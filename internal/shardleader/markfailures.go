@@ -20,16 +20,22 @@ func (l *Leader) recordMarkResults(volumeID uint64, storedPeerIDs []uint64, isEn
 	}
 	for _, holder := range l.getVolume(volumeID).Holders {
 		if !slices.Contains(storedPeerIDs, holder.PeerID) && l.getClass(&holder).includes(classOnline) {
-			l.markFailures.Store(holder.PeerID, true)
+			l.markFailures.Store(holder.PeerID, l.isAcceptingWrites(holder.PeerID))
 		}
 	}
 }
 
+func (l *Leader) isAcceptingWrites(peerID uint64) bool {
+	peer := l.Roster.GetPeer(peerID)
+	return peer.IsOnline() && peer.Accepting
+}
+
 // listUnmarkablePeers returns the holders that have made an acknowledgement fail, and still lack a generation's mark.
+// It omits one that accepted no writes then, and does now.
 func (l *Leader) listUnmarkablePeers(volume *catalog.Volume, generation uint64) (peerIDs []uint64) {
 	for index := range volume.Holders {
 		if holder := &volume.Holders[index]; holder.Unmarked.Contains(generation) {
-			if _, hasFailed := l.markFailures.Load(holder.PeerID); hasFailed {
+			if wasAccepting, hasFailed := l.markFailures.Load(holder.PeerID); hasFailed && (wasAccepting.(bool) || !l.isAcceptingWrites(holder.PeerID)) {
 				peerIDs = append(peerIDs, holder.PeerID)
 			}
 		}

@@ -72,3 +72,20 @@ func TestHolderThatCannotStoreMarkCostsNoCopyAtLimit(t *testing.T) {
 		s.require(s.commitFile(repeated))
 	})
 }
+
+func TestUploadUsesHolderThatAcceptsWritesAgain(t *testing.T) {
+	runMarkSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 0}, func(s *simulation, file *simulatedFile) {
+		peerID := s.makeReadOnly(file)
+		if err := s.commitFile(file); err == nil {
+			s.t.Fatal("the commit succeeded with two marks")
+		}
+		time.Sleep(70 * time.Second)
+		s.editPeers(func(peer *mockPeer) { peer.refusesWrites, peer.isNotAccepting = false, false }, peerID)
+		// The order still fails, so that no delivery of the mark precedes the upload's plan.
+		time.Sleep(time.Second)
+		repeated, err := s.storeFile(file.id, volumeFileSize, 3)
+		s.require(err)
+		s.withLock(func() { s.onRemove = nil })
+		s.require(s.commitFile(repeated))
+	})
+}
