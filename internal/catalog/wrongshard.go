@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -51,4 +52,15 @@ func CountWrongShardCopies(reader pebble.Reader, shard uint32, counts map[uint64
 		return nil
 	}
 	return err
+}
+
+// ListWrongShardCopies returns a file's records of other shards' volumes, one for each generation.
+func ListWrongShardCopies(reader pebble.Reader, shard uint32, fileID []byte) ([]*wire.RecoverVolumeRequest, error) {
+	stored := &wire.RecoverVolumeRequest{}
+	if found, err := readRecord(reader, makeIDKey(prefixUnrecorded, fileID), stored); !found || err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(splitGenerations(stored), func(record *wire.RecoverVolumeRequest) bool {
+		return wire.GetVolumeShard(record.VolumeId) == shard
+	}), nil
 }

@@ -132,9 +132,16 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 		l.hashDeletes.Store(string(request.Reference), true)
 		defer l.hashDeletes.Delete(string(request.Reference))
 	}
+	wrongShardCopies, err := l.listWrongShardCopies(request)
+	if err != nil {
+		return nil, err
+	}
 	response, err := l.removeReference(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if len(wrongShardCopies) > 0 && response.Found && !response.IsRepeated {
+		l.removeWrongShardCopies(ctx, wrongShardCopies)
 	}
 	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
 	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {

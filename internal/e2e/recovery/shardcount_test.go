@@ -144,3 +144,41 @@ func TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent(t *testing.T) {
 	}
 	testutil.ExpectIntermittentFailure(t, "a file of a wrong shard answers 404 if recover verified no such file", symptom)
 }
+
+// runWrongShardDeleteScenario uploads and deletes a wrong shard's file, and returns its status after the correcting restore.
+func runWrongShardDeleteScenario(t *testing.T, offlineHolderCount int) (status int) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	file := c.uploadToShard(1, 2)
+	offlineHolders := c.WaitForHolders(file, "online", 6)[:offlineHolderCount]
+	authorization := c.restoreShardCount("1")
+	c.ApplyToNodes(c.KillNode, offlineHolders...)
+	if status := c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization); status != http.StatusCreated {
+		t.Fatalf("the upload has status %d; expected 201", status)
+	}
+	if status := c.waitForFinalStatus(http.MethodDelete, getFilePath(file), nil, authorization); status != http.StatusNoContent {
+		t.Fatalf("the delete has status %d; expected 204", status)
+	}
+	// The second upload's copies are removed after the delete's answer.
+	c.WaitUntil(func() error {
+		if copyCount := len(c.ListDiskCopies(file)); copyCount > offlineHolderCount {
+			return fmt.Errorf("%d copies are stored; expected %d", copyCount, offlineHolderCount)
+		}
+		return nil
+	})
+	c.ApplyToNodes(c.StartNode, offlineHolders...)
+	return c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2"))
+}
+
+func TestDeleteOfWrongShardFileOutlastsCorrectingRestore(t *testing.T) {
+	if status := runWrongShardDeleteScenario(t, 0); status != http.StatusNotFound {
+		t.Fatalf("the deleted file has status %d; expected 404", status)
+	}
+}
+
+func TestDeleteOfWrongShardFileCoversOfflineHolders(t *testing.T) {
+	var symptom error
+	if status := runWrongShardDeleteScenario(t, 2); status != http.StatusNotFound {
+		symptom = fmt.Errorf("the deleted file has status %d", status)
+	}
+	testutil.ExpectFailure(t, "a restore recovers a deleted file from a wrong shard's copies whose holders missed the delete", symptom)
+}

@@ -1,0 +1,48 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// wrongShardRemovalTimeout bounds the delay that a stalled holder adds to a delete.
+const wrongShardRemovalTimeout = 2 * time.Second
+
+// listWrongShardCopies must precede a delete by hash, which erases these records.
+func (l *Leader) listWrongShardCopies(request *wire.DeleteFileRequest) (records []*wire.RecoverVolumeRequest, err error) {
+	meta := l.Shard.GetMeta()
+	if len(request.Reference) > 0 || meta.History.GetRollbackTimeMs() == 0 {
+		return nil, nil
+	}
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		records, err = catalog.ListWrongShardCopies(reader, meta.Shard, request.FileId)
+		return err
+	})
+	return records, err
+}
+
+// removeWrongShardCopies follows a committed delete, so that a later restore does not recover the file from these copies.
+// The orders have no MAC: the generations are the peers' own claims, and a MAC for a false one would kill another file's.
+func (l *Leader) removeWrongShardCopies(ctx context.Context, records []*wire.RecoverVolumeRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wrongShardRemovalTimeout)
+	defer cancel()
+	var orders sync.WaitGroup
+	for _, record := range records {
+		for _, copies := range record.Copies {
+			orders.Go(func() {
+				if _, err := wire.Remove.Call(ctx, l.Network.Route(copies.PeerId), &wire.RemoveRequest{VolumeId: record.VolumeId, Files: record.Files}); err != nil {
+					l.Logger.Warn("a deleted file's copy in another shard's volume was not removed",
+						"peer", fmt.Sprintf("%016x", copies.PeerId), "volume", fmt.Sprintf("%016x", record.VolumeId), "error", err)
+				}
+			})
+		}
+	}
+	orders.Wait()
+}

@@ -1,0 +1,18 @@
+# The delete of a wrong shard's file was undone by the correcting restore
+
+**Found by** a model tester of this round's fixes. After `restore --no-backup` with 1 shard instead of 2, a file was uploaded again and deleted with 204.
+After a restore with 2 shards, `recover` recorded it, and it answered 200. Every peer was online throughout.
+
+**Cause.** The delete removed only the second upload's copies. Those in the other shard's volume got no removal order, and the second restore lost the delete's record.
+
+**Fix.** After a delete by hash, the leader orders the removal of the copies that `recover` had recorded in other shards' volumes, and waits for that before it answers.
+
+**Test.** `TestDeleteOfWrongShardFileOutlastsCorrectingRestore`.
+
+**Rejected designs.** The orders have no MAC, because the generation is the holders' own claim, and a MAC for a false one would kill another file's generation in a later recovery.
+`recover` cannot obey the MAC of the second upload either: aborts and merges leave one too, while the copies in another volume are needed.
+
+**Open.** The orders are sent once. Copies stay if their holder is offline (`TestDeleteOfWrongShardFileCoversOfflineHolders`), if the leader stops just after the commit,
+or if `recover` has no record of them, as when it found them after the second upload. Another restore can then bring the file back.
+
+**Cost.** Such a delete waits up to 2 s for a stalled holder.
