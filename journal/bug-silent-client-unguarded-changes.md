@@ -9,6 +9,9 @@ A search found the same gap in conditional changes, parts, aborts, the other cha
 A second model tester showed that a change which had passed one probe was never checked again, so a later attempt replaced a put that followed the client's power loss. The silence now starts again 250 ms after a probe
 (`TestChangeThatPassedProbeKeepsLaterUpload`). Starting it at the last acknowledgement, up to 2 s earlier, would refuse every slow change of a busy key, so a write that begins in that interval is not covered.
 
+That tester also found a regression: two overlapping deletes of one bucket each wrote a new version during the other's probe, until both got 503. A delete now finishes the version that it finds
+(`TestOverlappingBucketDeletesShareOneVersion`).
+
 **Rejected.** A probe after any silence for every change would refuse each upload that takes over 9 s to reach its peers.
 
 **Tests.** `TestCopyOfSilentClientKeepsLaterDelete`, `TestSelfCopyOfSilentClientKeepsLaterMetadata`, `TestBucketDeleteOfSilentClientKeepsLaterUpload` and
@@ -16,7 +19,7 @@ A second model tester showed that a change which had passed one probe was never 
 machine: its client acknowledged the response's keepalive spaces, and so was not silent. It now starts again in that case.
 
 **Cost.** A change of a bucket, or such a delete by hash, that has lasted over 250 ms takes twice as long plus a second, and gets 503 after 9 s. Creating a deleted bucket that had settings therefore takes
-5.4 s instead of 2.2 s. A slow change of a name pays the same after a concurrent delete, or if a gateway whose clock is ahead has changed the key. Messages gain one field and one status, and `RecentChange` one field.
+5.4 s instead of 2.2 s. A slow change of a name pays the same after a concurrent delete, or if a gateway whose clock is ahead has changed the key. Above a round trip of 125 ms, every such delete by hash is probed: 1.9 s instead of 0.6 s at 140 ms. Messages gain one field and one status, and `RecentChange` one field.
 
 **What remains.** An upload by hash has no such check, and revives a file that was deleted in its client's silence: `TestUploadByHashOfSilentClientKeepsLaterDelete`, expected to fail. No fix was tried. Left to try:
 record the time of a delete in the file's shard, and refuse the intent and the commit as above. A shard also forgets a delete or a part after one to two hours, so a longer pause can still undo one.

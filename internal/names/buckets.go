@@ -236,6 +236,9 @@ func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket strin
 	}
 	deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)
 	deleting.KeepsUploads = s.hasCatalogVersion3()
+	if record.State == wire.BucketRecord_STATE_DELETING && record.KeepsUploads {
+		deleting = record // A new version would cancel the delete that wrote this one.
+	}
 	if err := s.prepareDeletion(ctx, bucket, deleting); err != nil {
 		return false, err
 	}

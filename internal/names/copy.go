@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -123,7 +124,7 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 // checkMovedHeaders refuses a move that would discard a header of source, because an existing destination keeps its own.
 func checkMovedHeaders(destination Name, existing, source *Object) error {
 	for _, header := range source.Headers {
-		if GetHeader(existing, header.Name) != string(header.Value) {
+		if !slices.ContainsFunc(existing.Headers, func(kept *wire.ObjectHeader) bool { return proto.Equal(kept, header) }) {
 			return fmt.Errorf("%v %w: its %s differs from the source's", destination, ErrOtherMetadata, header.Name)
 		}
 	}
