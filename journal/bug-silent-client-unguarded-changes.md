@@ -10,7 +10,8 @@ A second model tester showed that a change which had passed one probe was never 
 (`TestChangeThatPassedProbeKeepsLaterUpload`). Starting it at the last acknowledgement, up to 2 s earlier, would refuse every slow change of a busy key, so a write that begins in that interval is not covered.
 
 That tester also found a regression: two overlapping deletes of one bucket each wrote a new version during the other's probe, until both got 503. A delete now finishes the version that it finds
-(`TestOverlappingBucketDeletesShareOneVersion`).
+(`TestOverlappingBucketDeletesShareOneVersion`). A third tester showed that after a restore the shards can disagree about that version, so that no delete succeeded. A delete tries each version only once
+(`TestBucketDeleteReplacesVersionThatShardsDisagreeOn`).
 
 **Rejected.** A probe after any silence for every change would refuse each upload that takes over 9 s to reach its peers.
 

@@ -208,12 +208,15 @@ func (s *Store) activateBucket(ctx context.Context, shard *shard, bucket string)
 
 // DeleteBucket deletes a bucket without objects, and then aborts its multipart uploads.
 func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
+	var failedVersion uint64
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
 		isDone := false
 		switch {
 		case err == nil:
-			isDone, err = s.deleteVersion(ctx, shards, bucket, record)
+			// After a restore, the shards can disagree about a version, and then accept only a later one.
+			isDone, err = s.deleteVersion(ctx, shards, bucket, record, record.Version != failedVersion)
+			failedVersion = record.Version
 		case errors.Is(err, ErrNoBucket):
 			// The unchanged record is committed, so that no late attempt of this request deletes a later bucket.
 			absence := err
@@ -229,14 +232,15 @@ func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 	return newContentionError(bucket)
 }
 
-// deleteVersion returns false and no error if record is not the bucket's version any more.
-func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket string, record *wire.BucketRecord) (isDone bool, err error) {
+// deleteVersion returns false and no error if record is not the bucket's version any more. With mayResume, it
+// finishes a deletion that record has begun.
+func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket string, record *wire.BucketRecord, mayResume bool) (isDone bool, err error) {
 	if err := s.checkBucketVersion(ctx, bucket, record); err != nil {
 		return false, err
 	}
 	deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)
 	deleting.KeepsUploads = s.hasCatalogVersion3()
-	if record.State == wire.BucketRecord_STATE_DELETING && record.KeepsUploads {
+	if mayResume && record.State == wire.BucketRecord_STATE_DELETING && record.KeepsUploads {
 		deleting = record // A new version would cancel the delete that wrote this one.
 	}
 	if err := s.prepareDeletion(ctx, bucket, deleting); err != nil {

@@ -44,3 +44,18 @@ func TestOverlappingBucketDeletesShareOneVersion(t *testing.T) {
 	}
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/"+bucket, nil)
 }
+
+// A restore closes a public bucket only in shard 0, so the others have another record of the same version.
+func TestBucketDeleteReplacesVersionThatShardsDisagreeOn(t *testing.T) {
+	c := startCluster(t)
+	for shard := range uint32(2) {
+		record := &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETING, Version: 2, KeepsUploads: true, Nonce: uint64(shard)}
+		command := &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{Bucket: bucket, Record: record}}}
+		c.WaitUntil(func() error {
+			_, err := wire.ApplyName.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ApplyNameRequest{Shard: shard, Command: command})
+			return err
+		})
+	}
+	c.Require(c.openStore(c.Client()).DeleteBucket(t.Context(), bucket))
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/"+bucket, nil)
+}
