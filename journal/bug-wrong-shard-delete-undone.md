@@ -7,7 +7,10 @@ After a restore with 2 shards, `recover` recorded it, and it answered 200. Every
 
 **Fix.** After a delete by hash, the leader orders the removal of the copies that `recover` had recorded in other shards' volumes, and waits for that before it answers.
 
-**Test.** `TestDeleteOfWrongShardFileOutlastsCorrectingRestore`.
+That caused a regression, which another model tester found. The new tombstones deleted a restored record after `recover` had skipped the file's later copies in other shards' volumes, so it answered 404.
+A run that has deleted files now reads those volumes again.
+
+**Tests.** `TestDeleteOfWrongShardFileOutlastsCorrectingRestore`, `TestFileThatWasUploadedAgainToWrongShardIsNotAbsent`.
 
 **Rejected designs.** The orders have no MAC, because the generation is the holders' own claim, and a MAC for a false one would kill another file's generation in a later recovery.
 `recover` cannot obey the MAC of the second upload either: aborts and merges leave one too, while the copies in another volume are needed.
@@ -15,4 +18,4 @@ After a restore with 2 shards, `recover` recorded it, and it answered 200. Every
 **Open.** The orders are sent once. Copies stay if their holder is offline (`TestDeleteOfWrongShardFileCoversOfflineHolders`), if the leader stops just after the commit,
 or if `recover` has no record of them, as when it found them after the second upload. Another restore can then bring the file back.
 
-**Cost.** Such a delete waits up to 2 s for a stalled holder.
+**Cost.** Such a delete waits up to 2 s for a stalled holder. `recover` can read unrecorded files twice.

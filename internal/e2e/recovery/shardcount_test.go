@@ -24,6 +24,13 @@ func (c testCluster) restoreShardCount(shardCount string) (authorization string)
 	c.wipeCoordinators()
 	var credential struct{ Token string }
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", shardCount, "--target", "6")
+	c.waitForRecovery()
+	return "Bearer " + credential.Token
+}
+
+// waitForRecovery runs recover until every shard's recovery has ended.
+func (c testCluster) waitForRecovery() {
+	c.T.Helper()
 	c.WaitUntil(func() error {
 		var recovery operator.RecoveryReport
 		var check operator.CheckReport
@@ -36,7 +43,6 @@ func (c testCluster) restoreShardCount(shardCount string) (authorization string)
 		}
 		return err
 	})
-	return "Bearer " + credential.Token
 }
 
 func (c testCluster) uploadToShard(shard, shardCount uint32) clustertest.File {
@@ -181,4 +187,29 @@ func TestDeleteOfWrongShardFileCoversOfflineHolders(t *testing.T) {
 		symptom = fmt.Errorf("the deleted file has status %d", status)
 	}
 	testutil.ExpectFailure(t, "a restore recovers a deleted file from a wrong shard's copies whose holders missed the delete", symptom)
+}
+
+// The backup has the files, the tombstones delete them, and their last uploads are in other shards' volumes.
+func TestFileThatWasUploadedAgainToWrongShardIsNotAbsent(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	files := make([]clustertest.File, 30)
+	for index := range files {
+		files[index], _ = c.uploadToAll(clustertest.MakeContent(100))
+	}
+	backupPath, authorization := c.takeBackup(), c.restoreShardCount("3")
+	for _, file := range files {
+		c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization)
+		c.waitForFinalStatus(http.MethodDelete, getFilePath(file), nil, authorization)
+		if status := c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization); status != http.StatusCreated && status != http.StatusOK {
+			t.Fatalf("the last upload has status %d", status)
+		}
+	}
+	c.wipeCoordinators()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
+	c.waitForRecovery()
+	for _, file := range files {
+		if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, "Bearer "+c.Manifest().Token); status != http.StatusOK {
+			t.Errorf("the file %s has status %d; expected 200", file.Hash, status)
+		}
+	}
 }
