@@ -1,16 +1,9 @@
-# The empty slot of a departed holder caused an early eviction
+# The slot of an interrupted repair caused the removal of a copy
 
-**Found by** a model developer, as the remainder of [a wider bug](bug-full-destinations.md).
+**Found by** `make check`, seed 14, at `b134eb9`: 200 violations of `no-deletion`. A returning expired peer removed copies that left three where the limit is four. The logs show that repairs had lost their peers 1.5 s earlier. That an empty slot caused these removals is inferred; a simulation shows the mechanism.
 
-**Symptom.** A holder refused its initial copy for days, and left. An expired holder returned, and one of four copies was evicted at a limit of four. The same slots kept a file at the limit from being repaired.
+**Cause.** A holder that departs with an empty slot keeps it, because a write may have reached it. Only a reachable copy can be evicted for the excess.
 
-**Cause.** Only a full peer lost its empty slots. One that refused for another cause kept them, and after its departure they could no longer be fenced.
+**Open.** No fix was tried, and no exemption was added. The leader cannot tell this history from one in which only the write's answer was lost, and in which the file is over the limit (`TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit`). The limit comes before `floor`, and another copy is verified first. Left to try: let the gateway report a transfer of which it sent no complete file.
 
-**Fix.** A peer loses the empty slots of the files that it has refused in eight transfers, which take a few minutes. The copies go to other peers.
-
-**What cannot change.** A holder that leaves sooner keeps its slot until it returns or expires. A write may have reached it without an answer, and nobody can ask it. The leader sees the same
-with and without that copy, so keeping the returning one would pass the copy limit in one of the two cases. The evicted copy is verified to be redundant.
-
-**Test.** `TestEmptySlotOfDepartedHolderEvictsNoCopy`.
-
-**Cost.** None beyond one inventory and one order.
+**Test.** `TestSlotOfInterruptedRepairCausesNoRemoval`, expected to fail.
