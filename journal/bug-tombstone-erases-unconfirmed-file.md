@@ -6,6 +6,8 @@
 
 **Fix.** The record keeps every verified generation. A tombstone removes only those that it covers: in its volume, up to its generation.
 
-**Test.** `TestTombstoneKeepsUnconfirmedCopiesThatItDoesNotCover`.
+Another model tester found the same gap for a committed file: its other copies were not recorded, and a later run's tombstones deleted the restored generation. Every verified copy now stays on record until its own generation is decided, or the file is deleted by hash.
 
-**Cost.** One more field in that record. A deleted file whose covering tombstones are offline is not called absent, although a later upload's delete is known.
+**Tests.** `TestTombstoneKeepsUnconfirmedCopiesThatItDoesNotCover`, `TestTombstoneOfCommittedFileKeepsCopyOfEarlierRun`.
+
+**Cost.** One more field in that record. The holder of an unmerged duplicate needs `--confirm` in `revoke peer`. A deleted file whose covering tombstones are offline is not called absent, although a later upload's delete is known.

@@ -8,7 +8,7 @@ After a restore with 2 shards, `recover` recorded it, and it answered 200. Every
 **Fix.** After a delete by hash, the leader orders the removal of the copies that `recover` had recorded in other shards' volumes, and waits for that before it answers.
 
 That caused a regression, which another model tester found. The new tombstones deleted a restored record after `recover` had skipped the file's later copies in other shards' volumes, so it answered 404.
-A run that has deleted files now reads those volumes again.
+Reading those volumes again after the deletes fixed only one run. The shard now [records such copies for committed files too](bug-tombstone-erases-unconfirmed-file.md).
 
 **Tests.** `TestDeleteOfWrongShardFileOutlastsCorrectingRestore`, `TestFileThatWasUploadedAgainToWrongShardIsNotAbsent`.
 
@@ -16,6 +16,6 @@ A run that has deleted files now reads those volumes again.
 `recover` cannot obey the MAC of the second upload either: aborts and merges leave one too, while the copies in another volume are needed.
 
 **Open.** The orders are sent once. Copies stay if their holder is offline (`TestDeleteOfWrongShardFileCoversOfflineHolders`), if the leader stops just after the commit,
-or if `recover` has no record of them, as when it found them after the second upload. Another restore can then bring the file back.
+or if `recover` has no record of them. Another restore can then bring the file back.
 
-**Cost.** Such a delete waits up to 2 s for a stalled holder. `recover` can read unrecorded files twice.
+**Cost.** Such a delete waits up to 2 s for a stalled holder.

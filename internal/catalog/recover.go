@@ -85,6 +85,11 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 		volume.Unknown = volume.Unknown.Subtract(seqset.Of(entry.Generation))
 		t.write(makeKey(prefixManifest, volume.ID, entry.Generation),
 			&wire.FileEntry{FileId: entry.FileId, Generation: entry.Generation, SealedSize: entry.SealedSize, Acknowledgement: acknowledgement})
+		if !t.hasCatalogVersion3() {
+			t.forgetUnconfirmedCopy(entry.FileId)
+		}
+	}
+	if t.hasCatalogVersion3() {
 		t.forgetCoveredCopies(volume.ID, entry)
 	}
 }
@@ -106,8 +111,8 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		outcome.MergedCount++
 		return
 	case HasGeneration(file):
-		// If the upload is aborted, these copies are the file's only ones.
-		if file.State == catalogpb.FileRecord_STATE_PENDING && t.hasCatalogVersion3() {
+		// If the upload is aborted, or a tombstone deletes the recorded generation, these copies are the file's only ones.
+		if t.hasCatalogVersion3() {
 			t.recordUnconfirmedCopy(command, entry)
 		}
 		outcome.DuplicateCount++
@@ -126,7 +131,6 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 // commitFoundFile makes an unknown generation the live one of file.
 func (t *shardTransaction) commitFoundFile(volume *Volume, entry *wire.FileEntry, file *catalogpb.FileRecord) {
 	t.recordGeneration(volume, entry, 0)
-	t.forgetUnconfirmedCopy(entry.FileId)
 	volume.Live = volume.Live.Union(seqset.Of(entry.Generation))
 	volume.addBytes(entry.SealedSize, 1)
 	file.State, file.VolumeId, file.Generation, file.SealedSize = catalogpb.FileRecord_STATE_COMMITTED, volume.ID, entry.Generation, entry.SealedSize

@@ -175,7 +175,10 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 // recoverUnconfirmedCopy takes an upload for the second witness of a file, so that the copy counts toward the limit.
 func (t *shardTransaction) recoverUnconfirmedCopy(fileID []byte) {
 	if record := (&wire.RecoverVolumeRequest{}); t.meta.History.GetRollbackTimeMs() != 0 && t.read(makeIDKey(prefixUnrecorded, fileID), record) {
-		t.recoverVolume(record)
+		// Only holdfast recover has the evidence to replace a committed generation.
+		if !t.hasCatalogVersion3() || t.readFile(fileID).State != catalogpb.FileRecord_STATE_COMMITTED {
+			t.recoverVolume(record)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -67,16 +66,10 @@ func mergeUnconfirmedCopies(record *wire.RecoverVolumeRequest, earlierRecords []
 	return records
 }
 
-// forgetCoveredCopies follows the decision of a generation. Unless the file is committed, that is a delete, which
-// covers no other volume and no later generation.
+// forgetCoveredCopies follows the decision of a generation, which covers no other volume and no later generation.
 func (t *shardTransaction) forgetCoveredCopies(volumeID uint64, decided *wire.FileEntry) {
-	records := t.readUnconfirmedGenerations(decided.FileId)
-	if len(records) == 0 {
-		return
-	}
-	coversAll := !t.hasCatalogVersion3() || t.readFile(decided.FileId).State == catalogpb.FileRecord_STATE_COMMITTED
-	t.writeUnconfirmedGenerations(decided.FileId, slices.DeleteFunc(records, func(record *wire.RecoverVolumeRequest) bool {
-		return coversAll || record.VolumeId == volumeID && record.Files[0].Generation <= decided.Generation
+	t.writeUnconfirmedGenerations(decided.FileId, slices.DeleteFunc(t.readUnconfirmedGenerations(decided.FileId), func(record *wire.RecoverVolumeRequest) bool {
+		return record.VolumeId == volumeID && record.Files[0].Generation <= decided.Generation
 	}))
 }
 

@@ -104,3 +104,26 @@ func TestRecoveredFileKeepsHolderOfEarlierRun(t *testing.T) {
 		t.Errorf("peer 1 is the holder %+v; expected one with generation 1", holder)
 	}
 }
+
+// One run of recover verifies a second upload's copy, and a later one finds the tombstones of the restored generation.
+func TestTombstoneOfCommittedFileKeepsCopyOfEarlierRun(t *testing.T) {
+	for name, volumeID := range map[string]uint64{"own shard": wire.MakeVolumeID(0, 1, 99), "other shard": wire.MakeVolumeID(1, 1, 1)} {
+		t.Run(name, func(t *testing.T) {
+			shard := openHistoryShard(t)
+			defer shard.close()
+			file := shard.uploadTo(1, 0)
+			shard.restore(shard.advanceClock())
+			shard.beginTerm()
+			requireSuccess(t, shard.execute(&wire.RecoverVolumeRequest{
+				VolumeId: volumeID, UnconfirmedFiles: []*wire.FileEntry{{FileId: makeFileID(1), Generation: 1, SealedSize: file.SealedSize}},
+				Copies: []*wire.PeerCopies{{PeerId: 9, Generations: []byte(seqset.Of(1))}},
+			}).Err)
+			if shard.applyTombstones(file, &wire.MarkSummary{}); shard.isCommitted(1) {
+				t.Fatal("the tombstones have not deleted the restored generation")
+			}
+			if hasCopy, err := HasUnconfirmedCopy(shard.db, makeFileID(1)); err != nil || !hasCopy {
+				t.Errorf("HasUnconfirmedCopy returned %v and %v; expected true", hasCopy, err)
+			}
+		})
+	}
+}

@@ -23,7 +23,7 @@ func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeReq
 	for _, entry := range command.UnconfirmedFiles {
 		earlier := &wire.RecoverVolumeRequest{}
 		isRecoverable := t.read(makeIDKey(prefixUnrecorded, entry.FileId), earlier) && wire.GetVolumeShard(earlier.VolumeId) == t.meta.Shard
-		if !isRecoverable && t.readFile(entry.FileId).State != catalogpb.FileRecord_STATE_COMMITTED {
+		if !isRecoverable {
 			t.recordUnconfirmedCopy(command, entry)
 		}
 	}

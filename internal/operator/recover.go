@@ -160,9 +160,6 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	if err := r.recoverVolumes(ctx, volumeIDs, false); err != nil {
 		return nil, err
 	}
-	if err := r.repeatWrongShardVolumes(ctx, volumeIDs); err != nil {
-		return nil, err
-	}
 	// Content that moved to another volume is a duplicate until the tombstones of its first volume are recorded.
 	if err := r.mergeDuplicates(ctx, volumeIDs); err != nil {
 		return nil, err

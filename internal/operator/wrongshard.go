@@ -27,14 +27,3 @@ func (r *recovery) recordWrongShardFiles(ctx context.Context, volumeID uint64, l
 	}
 	return ctx.Err()
 }
-
-// repeatWrongShardVolumes follows the tombstones of all volumes. A shard records no copy of another shard's volume for a
-// committed file, and those tombstones may have deleted that file since.
-func (r *recovery) repeatWrongShardVolumes(ctx context.Context, volumeIDs []uint64) error {
-	if !slices.ContainsFunc(volumeIDs, func(id uint64) bool { return r.reports[id].DeletedFiles > 0 }) {
-		return nil
-	}
-	return r.recoverVolumes(ctx, slices.DeleteFunc(slices.Clone(volumeIDs), func(id uint64) bool {
-		return r.reports[id].WrongShardFiles+r.reports[id].UnconfirmedFiles == 0
-	}), false)
-}
