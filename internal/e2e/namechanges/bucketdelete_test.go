@@ -4,11 +4,15 @@ package namechanges
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -49,13 +53,39 @@ func TestOverlappingBucketDeletesShareOneVersion(t *testing.T) {
 func TestBucketDeleteReplacesVersionThatShardsDisagreeOn(t *testing.T) {
 	c := startCluster(t)
 	for shard := range uint32(2) {
-		record := &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETING, Version: 2, KeepsUploads: true, Nonce: uint64(shard)}
-		command := &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{Bucket: bucket, Record: record}}}
-		c.WaitUntil(func() error {
-			_, err := wire.ApplyName.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ApplyNameRequest{Shard: shard, Command: command})
-			return err
-		})
+		c.setBucketRecord(shard, bucket, &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETING, Version: 2, KeepsUploads: true, Nonce: uint64(shard)})
 	}
 	c.Require(c.openStore(c.Client()).DeleteBucket(t.Context(), bucket))
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/"+bucket, nil)
+}
+
+// Shard 0 alone has lost the bucket's delete.
+func TestBucketThatRollbackRevivedAcceptsKeysOfOtherShards(t *testing.T) {
+	c := startCluster(t)
+	c.putObject("source", makeContent())
+	shardCount := c.Client().GetDirectory().Settings.ShardCount
+	const revived = "revived"
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/"+revived, nil)
+	for shard := uint32(1); shard < shardCount; shard++ {
+		c.setBucketRecord(shard, revived, &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETED, Version: 3})
+	}
+	var symptom error
+	store := c.openStore(c.Client())
+	for index := 0; index < 20 && symptom == nil; index++ {
+		_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: revived, Key: fmt.Sprint(index)}, nil, nil)
+		if err != nil && strings.Contains(err.Error(), "changed during each") {
+			symptom = err
+		} else if !errors.Is(err, gateway.ErrUnavailable) {
+			c.Require(err)
+		}
+	}
+	testutil.ExpectIntermittentFailure(t, "a shard with a later version of a bucket refuses its activation", symptom)
+}
+
+func (c testCluster) setBucketRecord(shard uint32, name string, record *wire.BucketRecord) {
+	command := &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{Bucket: name, Record: record}}}
+	c.WaitUntil(func() error {
+		_, err := wire.ApplyName.Call(c.T.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ApplyNameRequest{Shard: shard, Command: command})
+		return err
+	})
 }
