@@ -151,20 +151,35 @@ func testStalledElectionWinner(t *testing.T) {
 	var diskGate sync.RWMutex
 	stalled.gateSyncs(&diskGate)
 	c.bootstrap(3)
-	c.changeMembers([]*testNode{c.nodes[1], c.nodes[2], stalled}, nil)
-	c.verifyReplicas(c.nodes...)
-	diskGate.Lock()
-	defer diskGate.Unlock()
-	testutil.WaitUntil(t, "the stalled node wins an election", func() (hasWon bool) {
-		testutil.RequireNoError(t, stalled.getGroup().callInLoop(t.Context(), func(r *replica) error {
-			if hasWon = r.softState.RaftState == raft.StateLeader; r.softState.RaftState == raft.StateFollower {
-				r.stepMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.softState.Lead), Term: new(r.getTerm())})
-			}
-			return nil
-		}))
-		return hasWon
+	unlockDisk := func() {}
+	defer func() { unlockDisk() }()
+	// A stalled node that lacks an entry can neither win nor catch up, so each attempt begins with a working disk.
+	testutil.WaitUntil(t, "the stalled node wins an election", func() bool {
+		unlockDisk()
+		c.changeMembers([]*testNode{c.nodes[1], c.nodes[2], stalled}, nil)
+		c.verifyReplicas(c.nodes...)
+		diskGate.Lock()
+		unlockDisk = sync.OnceFunc(diskGate.Unlock)
+		return stalled.forceElection(t) == raft.StateLeader
 	})
 	c.requireStepDown(errWriteStalled.Error())
+}
+
+// forceElection makes the node a candidate, and returns the state in which that candidacy ends.
+func (n *testNode) forceElection(t *testing.T) (state raft.StateType) {
+	t.Helper()
+	testutil.RequireNoError(t, n.getGroup().callInLoop(t.Context(), func(r *replica) error {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.softState.Lead), Term: new(r.getTerm())})
+		return nil
+	}))
+	testutil.WaitUntil(t, "the candidacy ends", func() bool {
+		testutil.RequireNoError(t, n.getGroup().callInLoop(t.Context(), func(r *replica) error {
+			state = r.node.BasicStatus().RaftState
+			return nil
+		}))
+		return state != raft.StateCandidate
+	})
+	return state
 }
 
 // fillableFS has no space while isFull is set. The write that finds it so is partial.
