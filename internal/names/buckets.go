@@ -202,7 +202,26 @@ func (s *Store) activateBucket(ctx context.Context, shard *shard, bucket string)
 			return err
 		}
 	}
-	_, err = shard.setBucket(ctx, bucket, record)
+	if isSet, err := shard.setBucket(ctx, bucket, record); isSet || err != nil {
+		return err
+	}
+	return s.raiseBucketVersion(ctx, shard, bucket)
+}
+
+// raiseBucketVersion raises the version of an active bucket in shard 0 above that of shard's inactive copy. Shard 0 gets
+// every version first and is read second, so it is behind only after a rollback. Each step is a compare-and-swap, which
+// cannot undo a delete.
+func (s *Store) raiseBucketVersion(ctx context.Context, shard *shard, bucket string) error {
+	copied := &wire.BucketRecord{}
+	_, err := shard.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), copied)
+	if err != nil || copied.State == wire.BucketRecord_STATE_ACTIVE {
+		return err
+	}
+	record, shards, err := s.readBucket(ctx, bucket)
+	for isSet := err == nil; isSet && record.State == wire.BucketRecord_STATE_ACTIVE && record.Version <= copied.Version; {
+		record = makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
+		isSet, err = shards[0].setBucket(ctx, bucket, record)
+	}
 	return err
 }
 

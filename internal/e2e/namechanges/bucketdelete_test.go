@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/names"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -69,17 +66,46 @@ func TestBucketThatRollbackRevivedAcceptsKeysOfOtherShards(t *testing.T) {
 	for shard := uint32(1); shard < shardCount; shard++ {
 		c.setBucketRecord(shard, revived, &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETED, Version: 3})
 	}
-	var symptom error
-	store := c.openStore(c.Client())
-	for index := 0; index < 20 && symptom == nil; index++ {
-		_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: revived, Key: fmt.Sprint(index)}, nil, nil)
-		if err != nil && strings.Contains(err.Error(), "changed during each") {
-			symptom = err
-		} else if !errors.Is(err, gateway.ErrUnavailable) {
+	for index := range 20 {
+		path, content := fmt.Sprintf("/v1/buckets/%s/objects/%d", revived, index), makeContent()
+		if status := c.WaitForAnswer(0, http.MethodPut, path, content).StatusCode; status != http.StatusCreated && status != http.StatusOK {
+			t.Fatalf("the upload of %s has status %d; expected success", path, status)
+		}
+		c.requireContent(path, content)
+	}
+	c.RequireStatus(http.StatusConflict, http.MethodDelete, "/v1/buckets/"+revived, nil)
+}
+
+func TestRaiseOfBucketVersionKeepsLaterDelete(t *testing.T) {
+	c := startCluster(t)
+	c.putObject("source", makeContent())
+	const revived = "revived"
+	c.setBucketRecord(0, revived, &wire.BucketRecord{State: wire.BucketRecord_STATE_ACTIVE, Version: 1})
+	for shard := uint32(1); shard < c.Client().GetDirectory().Settings.ShardCount; shard++ {
+		c.setBucketRecord(shard, revived, &wire.BucketRecord{State: wire.BucketRecord_STATE_DELETED, Version: 6})
+	}
+	other := c.openStore(c.Client())
+	cluster := &interceptingCluster{Cluster: c.Client(),
+		matches: func(command *wire.NameCommand) bool { return command.GetSetBucket().GetRecord().GetVersion() > 1 },
+		intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+			if err := other.DeleteBucket(t.Context(), revived); err != nil {
+				t.Errorf("the delete failed: %v", err)
+			}
+			return deliver()
+		},
+	}
+	store := c.openStore(cluster)
+	for index := 0; !cluster.hasIntercepted.Load(); index++ {
+		name := names.Name{Bucket: revived, Key: fmt.Sprint(index)}
+		_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "source"}, name, nil, nil)
+		if !cluster.hasIntercepted.Load() { // The key is in shard 0.
 			c.Require(err)
+			c.Require(store.Delete(t.Context(), name, nil))
+		} else if !errors.Is(err, names.ErrNoBucket) {
+			t.Errorf("the copy returned %v; expected ErrNoBucket", err)
 		}
 	}
-	testutil.ExpectIntermittentFailure(t, "a shard with a later version of a bucket refuses its activation", symptom)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/"+revived, nil)
 }
 
 func (c testCluster) setBucketRecord(shard uint32, name string, record *wire.BucketRecord) {
