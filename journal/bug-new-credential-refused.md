@@ -10,4 +10,9 @@
 
 **Cost.** Up to 5 s while a gateway is down.
 
-**Still open.** Such a gateway answers 401 until it reaches another server. No fix was tried. Left to try: answer 503 for an unknown, unrevoked access key while no server has recently confirmed the directory. `TestCredentialThatSoleGatewayMissedIsNotInvalid` shows it, and is marked as expected to fail.
+**Second fix.** A gateway that missed the creation still answered 401. It now calls a well-formed access key invalid only if that is on record as revoked, or a linearizable read of the directory, begun after
+the request, lacks it. Otherwise it answers 503. The read is a new method, so that clients without a credential append nothing to the root group's log. A leader of an earlier release gets an empty update instead.
+
+**Tests.** `TestCredentialThatSoleGatewayMissedIsNotInvalid`, `TestAccessKeyThatClusterLacksIsInvalid` and `TestUnknownAccessKeyIsAbsentOnlyIfCurrentDirectoryLacksIt`.
+
+**Cost.** Without a majority of the root group, a mistyped access key, or one whose revocation before catalog version 3 is not on record, gets 503 after up to 3 s.

@@ -13,21 +13,24 @@ import (
 )
 
 var (
-	// ErrNotReady means that no directory is confirmed yet, so no credential can be checked.
-	ErrNotReady = errors.New("this gateway has not confirmed the cluster's credentials since its start")
+	// ErrNotReady means that the credential cannot be checked, because no directory is confirmed yet, or a newer one may have it.
+	ErrNotReady = errors.New("this gateway has not confirmed the cluster's credentials")
 	// ErrNoToken means that a request has no bearer token.
 	ErrNoToken = errors.New("the request needs the header 'Authorization: Bearer TOKEN'")
 	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.
 	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
 )
 
-// Keyring holds the credentials of the latest directory. It is safe for concurrent use, and a check takes no lock
-// and derives no key.
+// Keyring holds the credentials of the latest directory. It is safe for concurrent use, and the check of a known
+// access key takes no lock and derives no key.
 type Keyring struct {
 	authority   *identity.Authority
 	credentials atomic.Pointer[map[string]*Credential]
 	// unconfirmedCredentials apply while credentials is nil.
 	unconfirmedCredentials atomic.Pointer[map[string]*Credential]
+	// ConfirmAbsence, if set before the first check, reports whether the cluster lacks an access key that the directory
+	// lacks. It may block.
+	ConfirmAbsence func(accessKey string) bool
 }
 
 // NewKeyring returns a Keyring that fails with ErrNotReady until SetDirectory is called.
@@ -72,7 +75,14 @@ func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 	if credential := (*credentials)[accessKey]; credential != nil {
 		return credential, nil
 	}
-	return nil, ErrInvalidCredential
+	if k.ConfirmAbsence == nil || k.ConfirmAbsence(accessKey) {
+		return nil, ErrInvalidCredential
+	}
+	// A newer directory may have arrived during ConfirmAbsence.
+	if credential := (*k.credentials.Load())[accessKey]; credential != nil {
+		return credential, nil
+	}
+	return nil, ErrNotReady
 }
 
 // VerifyBearer is AuthenticateBearer for data of the whole cluster, for which a credential that is limited to buckets

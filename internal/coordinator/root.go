@@ -27,6 +27,7 @@ func (c *coordinator) registerRootMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.CountDependentFiles, (*shardleader.Leader).CountDependentFiles)
 	wire.Bootstrap.Handle(mux, c.bootstrap)
 	wire.WatchDirectory.Handle(mux, c.watchDirectory)
+	wire.ReadDirectory.Handle(mux, func(ctx context.Context, _ *wire.Empty) (*wire.Directory, error) { return c.readCurrentDirectory(ctx) })
 	wire.UpdateDirectory.Handle(mux, func(ctx context.Context, request *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
 		if err := c.checkDirectoryUpdate(ctx, request); err != nil {
 			return nil, err

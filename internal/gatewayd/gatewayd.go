@@ -167,6 +167,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory, Positions: positions, GatewayAddress: config.AdvertiseAddress,
 	})
 	defer d.cluster.Close()
+	accessKeys := &accessKeyChecker{getDirectory: d.cluster.GetDirectory, root: d.cluster.GetLeader(wire.RootGroup)}
+	d.keyring.ConfirmAbsence = func(accessKey string) bool { return accessKeys.confirmAbsence(ctx, accessKey) }
 	wire.GetConfirmedDirectory.Handle(mux, d.getConfirmedDirectory)
 	wire.GetStoredDirectory.Handle(mux, d.getStoredDirectory)
 	wire.FlushRevocations.Handle(mux, d.revocations.flushRevocations)

@@ -50,6 +50,8 @@ var (
 var (
 	UpdateDirectory = link.Method[UpdateDirectoryRequest, Directory]{ID: 80, Name: "UpdateDirectory"}
 	ImportHistory   = link.Method[ImportHistoryRequest, Empty]{ID: 81, Name: "ImportHistory"}
+	// ReadDirectory is linearizable, and appends nothing to the log.
+	ReadDirectory = link.Method[Empty, Directory]{ID: 88, Name: "ReadDirectory"}
 )
 
 // Methods that a shard's leader serves. Any replica serves Lookup and LookupBatch. An upload is committed only by WriteBatch.

@@ -3,16 +3,14 @@
 package revocations
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/identity"
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func startSoleGateway(t *testing.T) *clustertest.Cluster {
@@ -45,13 +43,14 @@ func TestCredentialThatSoleGatewayMissedIsNotInvalid(t *testing.T) {
 	c.WaitUntil(func() error { return c.CheckRead(file) })
 	response, err := c.SendRequest(0, http.MethodGet, "/v1/files/"+file.Hash, nil, "Authorization", "Bearer "+credential.Token)
 	c.Require(err)
-	var symptom error
-	switch response.StatusCode {
-	case http.StatusUnauthorized:
-		symptom = errors.New("a current token got 401")
-	case http.StatusOK, http.StatusServiceUnavailable:
-	default:
-		c.Require(fmt.Errorf("the status is %d; expected 200 or 503", response.StatusCode))
+	if status := response.StatusCode; status != http.StatusOK && status != http.StatusServiceUnavailable {
+		t.Errorf("the status is %d; expected 200 or 503", status)
 	}
-	testutil.ExpectIntermittentFailure(t, "a gateway that reaches no server calls a newer credential invalid", symptom)
+}
+
+func TestAccessKeyThatClusterLacksIsInvalid(t *testing.T) {
+	response := startSoleGateway(t).WaitForAnswer(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+identity.NewAccessKey()+".secret")
+	if response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("the status is %d; expected 401", response.StatusCode)
+	}
 }
