@@ -22,5 +22,8 @@ machine: its client acknowledged the response's keepalive spaces, and so was not
 **Cost.** A change of a bucket, or such a delete by hash, that has lasted over 250 ms takes twice as long plus a second, and gets 503 after 9 s. Creating a deleted bucket that had settings therefore takes
 5.4 s instead of 2.2 s. A slow change of a name pays the same after a concurrent delete, or if a gateway whose clock is ahead has changed the key. Above a round trip of 125 ms, every such delete by hash is probed: 1.9 s instead of 0.6 s at 140 ms. Messages gain one field and one status, and `RecentChange` one field.
 
-**What remains.** An upload by hash has no such check, and revives a file that was deleted in its client's silence: `TestUploadByHashOfSilentClientKeepsLaterDelete`, expected to fail. No fix was tried. Left to try:
-record the time of a delete in the file's shard, and refuse the intent and the commit as above. A shard also forgets a delete or a part after one to two hours, so a longer pause can still undo one.
+**Uploads.** An upload by hash had no such check, and revived a file that was deleted in its client's silence. The file's shard now records the time of each delete by hash, also of an absent file.
+It refuses the intent and the commit of any upload whose silence began earlier, and the gateway probes as above. `TestUploadByHashOfSilentClientKeepsLaterDelete` fails without the fix.
+`TestUploadByHashOfWaitingClientFollowsDelete` has a client that passes the probe, and `TestCommitOfSilentClientKeepsLaterDeleteByHash` the shard's cases. Such an upload gets 503 after 9 s of silence.
+
+**What remains.** A shard forgets a delete or a part after one to two hours, so a longer pause can still undo one.

@@ -16,7 +16,7 @@ import (
 // The change log keeps a late change from undoing a later one. Only commands of catalog version 3 create it, so earlier
 // log entries replay unchanged. Once it exists, it also covers the changes that gateways of earlier releases send.
 const (
-	prefixRecentChange = 'J' // period, SHA-256 of a key of a name table -> wire.RecentChange
+	prefixRecentChange = 'J' // period, SHA-256 of a key of a name table or of a file's key -> wire.RecentChange
 	prefixRequest      = 'K' // period, request key -> wire.NameResult
 )
 
@@ -199,14 +199,52 @@ func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, er
 	return false, nil
 }
 
-// commitUploadOnce keeps a further attempt of an upload from undoing a delete.
-func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Result {
-	if len(command.RequestKey) == 0 {
-		return t.commitUpload(command)
+// IsDeletedInSilence reports whether a file was deleted by hash after silentSinceMs, and has not been uploaded by hash
+// since. It returns false if silentSinceMs is zero.
+func IsDeletedInSilence(reader pebble.Reader, fileID []byte, silentSinceMs int64) (bool, error) {
+	if silentSinceMs == 0 {
+		return false, nil
 	}
-	log := t.openChangeLog(true)
+	state, hash := &wire.ChangeLog{}, sha256.Sum256(makeFileKey(fileID))
+	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); err != nil || !hasLog {
+		return false, err
+	}
+	for _, period := range []uint64{state.Period, state.Period - 1} {
+		record := &wire.RecentChange{}
+		if _, err := readRecord(reader, makePeriodKey(prefixRecentChange, period, hash[:]), record); err != nil {
+			return false, err
+		}
+		if record.OperationMs > silentSinceMs {
+			file, err := ReadFile(reader, fileID)
+			return err == nil && (file.State != catalogpb.FileRecord_STATE_COMMITTED || !file.HasHashReference), err
+		}
+	}
+	return false, nil
+}
+
+// recordHashDelete stores the time that IsDeletedInSilence reads. The file may be absent, with its upload still in a gateway.
+func (l *changeLog) recordHashDelete(command *catalogpb.RemoveReference) {
+	if command.OperationMs == 0 {
+		return
+	}
+	key := makeFileKey(command.FileId)
+	record, hash := l.readRecentChange(key), sha256.Sum256(key)
+	record.OperationMs = max(record.OperationMs, command.OperationMs)
+	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
+}
+
+// commitUploadOnce keeps a further attempt of an upload, or one whose client is silent, from undoing a delete.
+func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Result {
+	var log *changeLog
+	if len(command.RequestKey) > 0 {
+		log = t.openChangeLog(true)
+	}
 	if first := log.findRequest(command.RequestKey); first != nil && isUndoneUpload(first, t.readFile(command.FileId)) {
 		return Result{Name: first}
+	}
+	isDeleted, err := IsDeletedInSilence(t.batch, command.FileId, command.SilentSinceMs)
+	if t.fail(err); isDeleted {
+		return Result{Name: &wire.NameResult{Status: wire.NameResult_STATUS_CHANGED_IN_SILENCE}}
 	}
 	result := t.commitUpload(command)
 	if result.Err == nil {
@@ -236,6 +274,7 @@ func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReferenc
 	switch link.GetCode(result.Err) {
 	case link.CodeOK:
 		log.recordRequest(command.RequestKey, &wire.NameResult{})
+		log.recordHashDelete(command)
 	case link.CodeConflict:
 		log.recordRequest(command.RequestKey, &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED})
 	}

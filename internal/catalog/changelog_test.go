@@ -240,3 +240,22 @@ func TestChangeOfSilentClientUndoesNoLaterChange(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitOfSilentClientKeepsLaterDeleteByHash(t *testing.T) {
+	const deletedMs = 1000
+	s, fileID := openFencedShard(t), makeFileID(1)
+	requireSuccess(t, s.execute(&catalogpb.RemoveReference{FileId: fileID, RequestKey: []byte("delete"), OperationMs: deletedMs}).Err)
+	s.passPeriods(1)
+	file := s.execute(&catalogpb.BeginUpload{FileId: fileID, SealedSize: 100, VolumeId: 1, PeerIds: []uint64{1, 2, 3}}).File
+	// The third commit undoes nothing, because the second has stored the file.
+	for index, silentSinceMs := range []int64{deletedMs - 1, deletedMs, deletedMs - 1} {
+		result := s.execute(&catalogpb.CommitUpload{
+			FileId: fileID, VolumeId: file.VolumeId, Generation: file.Generation, SyncedPlacements: []uint32{1, 2, 3},
+			RequestKey: []byte("upload"), SilentSinceMs: silentSinceMs,
+		})
+		requireSuccess(t, result.Err)
+		if isRefused := result.Name.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE; isRefused != (index == 0) || result.Changed != (index == 1) {
+			t.Errorf("commit %d has isRefused %t and Changed %t", index, isRefused, result.Changed)
+		}
+	}
+}

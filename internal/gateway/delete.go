@@ -108,6 +108,7 @@ func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest)
 		}
 		deadline, directoryVersion = changeguard.NewDeadline(clock.LeaderTime), clock.DirectoryVersion
 		request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, directory, "delete_file", request.FileId)
+		request.OperationMs = time.Now().UnixMilli()
 	}
 	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, directoryVersion), changeguard.CheckClient(ctx)); err != nil {
 		return nil, err

@@ -56,12 +56,14 @@ func (g *Gateway) StoreOnce(ctx context.Context, upload *Upload, reference, requ
 	shard, err := g.getFileShard(ctx, id)
 	if err == nil {
 		sealer := newSealer(upload, id)
+		var probedAt time.Time
 		for range 1 + maxUploadRestarts {
 			session := newUploadSession(shard, id, upload.Size)
-			session.sealer, session.requestKey = sealer, requestKey
+			session.sealer, session.requestKey, session.probedAt = sealer, requestKey, probedAt
 			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
 				break
 			}
+			probedAt = session.probedAt
 		}
 	}
 	if errors.Is(err, auth.ErrInvalidCredential) || len(reference) > 0 && errors.Is(err, ErrStoredByEarlierAttempt) {
@@ -93,6 +95,8 @@ type uploadSession struct {
 	comparison *proofComparison
 	// Each intent carries requestKey, which may be nil, so that a late attempt gets no targets.
 	requestKey []byte
+	// probedAt is when the client last passed a probe, or zero.
+	probedAt time.Time
 
 	// volumeID, file and isKnown are set by the first BeginUpload.
 	isKnown  bool
@@ -173,16 +177,8 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	if request.RequestKey = s.requestKey; len(reference) == 0 {
-		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
-			return false, err
-		}
-	}
-	if err := changeguard.CheckClient(ctx); err != nil {
-		return false, err
-	}
-	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
-	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
+	request.RequestKey = s.requestKey
+	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt
 	}
@@ -195,19 +191,58 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	return result.GetCommitUpload().GetCreated(), nil
 }
 
-func (s *uploadSession) newIntentRequest() *wire.BeginUploadRequest {
+func (s *uploadSession) submitCommit(ctx context.Context, request *wire.CommitUploadRequest) (*wire.ShardWriteResult, error) {
+	if len(request.Reference) == 0 {
+		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
+			return nil, err
+		}
+	}
+	if err := changeguard.CheckClient(ctx); err != nil {
+		return nil, err
+	}
+	request.SilentSinceMs = s.getSilenceStartMs(ctx)
+	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
+	return s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
+}
+
+// getSilenceStartMs returns the SilentSinceMs of a write that is sent now.
+func (s *uploadSession) getSilenceStartMs(ctx context.Context) int64 {
+	if start, end := changeguard.GetSilenceAfter(ctx, s.probedAt); start.Before(end) && s.gateway.cluster.GetDirectory().HasCatalogVersion(wire.CatalogVersion3) {
+		return start.UnixMilli()
+	}
+	return 0
+}
+
+// submitUnlessSilent calls submit. While the shard answers IsDeletedInSilence, it probes the client and calls submit again.
+// The loop ends because a probe starts a new silence, and fails after a long one.
+func (s *uploadSession) submitUnlessSilent(ctx context.Context, submit func() (*wire.ShardWriteResult, error)) (*wire.ShardWriteResult, error) {
+	for {
+		result, err := submit()
+		if !result.GetCommitUpload().GetIsDeletedInSilence() {
+			return result, err
+		}
+		if err := changeguard.ProbeClient(ctx); err != nil {
+			return nil, fmt.Errorf("the file was deleted after the request arrived, and %w; repeat the request", err)
+		}
+		s.probedAt = time.Now()
+	}
+}
+
+func (s *uploadSession) newIntentRequest(ctx context.Context) *wire.BeginUploadRequest {
 	return &wire.BeginUploadRequest{
 		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
-		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()), RequestKey: s.requestKey,
+		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()), RequestKey: s.requestKey, SilentSinceMs: s.getSilenceStartMs(ctx),
 	}
 }
 
 // beginUpload commits the intent in a batch, and starts the first targets.
 func (s *uploadSession) beginUpload(ctx context.Context) error {
-	request, actor := s.newIntentRequest(), auth.GetActor(ctx)
-	request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
-	write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
-	result, err := s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
+	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) {
+		request, actor := s.newIntentRequest(ctx), auth.GetActor(ctx)
+		request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
+		write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
+		return s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
+	})
 	switch {
 	case err != nil || s.sharedAppend != nil:
 		return err
@@ -221,7 +256,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 
 // requestTargets calls BeginUpload, which adds holders to the volume if it needs them.
 func (s *uploadSession) requestTargets(ctx context.Context) error {
-	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, s.newIntentRequest())
+	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, s.newIntentRequest(ctx))
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,9 @@ func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRe
 		return nil, err
 	}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
-		RemoveReference: &catalogpb.RemoveReference{FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey},
+		RemoveReference: &catalogpb.RemoveReference{
+			FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey, OperationMs: request.OperationMs,
+		},
 	}})
 	return &wire.DeleteFileResponse{Found: result.Changed, IsRepeated: result.Name.GetIsRepeated()}, err
 }

@@ -171,6 +171,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	var factors []policy.Factors
 	commit := &catalogpb.CommitUpload{
 		FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference, RequestKey: request.RequestKey,
+		SilentSinceMs: request.SilentSinceMs,
 	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
 	l.plan(func(table *roster.Table) {
@@ -208,6 +209,9 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil {
 			return nil, l.classifyMarkError(result.Err, request.VolumeId, request.Generation)
+		}
+		if result.Name.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
+			return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsDeletedInSilence: true}}, nil
 		}
 		if result.Name.GetIsRepeated() {
 			// The generation stays pending until its timeout.

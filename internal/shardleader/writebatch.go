@@ -71,6 +71,11 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 				return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsRepeated: true}}, nil
 			}}, err
 		}
+		if isDeleted, err := l.isDeletedInSilence(write.BeginUpload); isDeleted || err != nil {
+			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) {
+				return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsDeletedInSilence: true}}, nil
+			}}, err
+		}
 		if err := l.checkCapacity(write.BeginUpload); err != nil {
 			return preparedWrite{}, err
 		}
@@ -135,9 +140,25 @@ func (l *Leader) isRepeatedUpload(request *wire.BeginUploadRequest) (isRepeated 
 	return isRepeated, err
 }
 
-// checkRequestKey returns CodeAborted if another attempt of the upload has succeeded, and its file was deleted since. The
-// gateway then begins again, and its batch is answered with IsRepeated.
+func (l *Leader) isDeletedInSilence(request *wire.BeginUploadRequest) (isDeleted bool, err error) {
+	if request.SilentSinceMs == 0 {
+		return false, nil
+	}
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		isDeleted, err = catalog.IsDeletedInSilence(reader, request.FileId, request.SilentSinceMs)
+		return err
+	})
+	return isDeleted, err
+}
+
+// checkRequestKey returns CodeAborted if the file was deleted after another attempt of the upload had succeeded, or in its
+// client's silence. The gateway then begins again, and its batch is answered with IsRepeated or IsDeletedInSilence.
 func (l *Leader) checkRequestKey(request *wire.BeginUploadRequest) error {
+	if isDeleted, err := l.isDeletedInSilence(request); err != nil {
+		return err
+	} else if isDeleted {
+		return link.Errorf(link.CodeAborted, "the file was deleted after silent_since_ms %d", request.SilentSinceMs)
+	}
 	if len(request.RequestKey) == 0 {
 		return nil
 	}

@@ -464,7 +464,9 @@ type BeginUploadRequest struct {
 	// True refuses known content whenever a new file would find no holders, so that the client cannot tell them apart.
 	RequiresCapacity bool `protobuf:"varint,20,opt,name=requires_capacity,json=requiresCapacity,proto3" json:"requires_capacity,omitempty"`
 	// As in CommitUploadRequest. If the upload must change nothing, a batch answers with CommitUploadResponse.is_repeated.
-	RequestKey    []byte `protobuf:"bytes,21,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,21,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in CommitUploadRequest. A batch answers a refused upload with CommitUploadResponse.is_deleted_in_silence.
+	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *BeginUploadRequest) GetRequestKey() []byte {
 		return x.RequestKey
 	}
 	return nil
+}
+
+func (x *BeginUploadRequest) GetSilentSinceMs() int64 {
+	if x != nil {
+		return x.SilentSinceMs
+	}
+	return 0
 }
 
 type BeginUploadResponse struct {
@@ -742,7 +751,10 @@ type CommitUploadRequest struct {
 	Reference []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	// As in ChangeName, but a further attempt changes nothing only while the file is deleted or, for an upload by hash, lacks
 	// that reference. It needs catalog version 3.
-	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in ChangeName, or zero. The upload changes nothing if it would undo a delete by hash with a later operation_ms.
+	// It needs catalog version 3.
+	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,13 +838,22 @@ func (x *CommitUploadRequest) GetRequestKey() []byte {
 	return nil
 }
 
+func (x *CommitUploadRequest) GetSilentSinceMs() int64 {
+	if x != nil {
+		return x.SilentSinceMs
+	}
+	return 0
+}
+
 type CommitUploadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Created bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
 	// True when another attempt of the request has stored the file, which was deleted since. This one changed nothing.
-	IsRepeated    bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRepeated bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// True when the file was deleted by hash after silent_since_ms. The gateway may probe its client and repeat the write.
+	IsDeletedInSilence bool `protobuf:"varint,22,opt,name=is_deleted_in_silence,json=isDeletedInSilence,proto3" json:"is_deleted_in_silence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitUploadResponse) Reset() {
@@ -875,6 +896,13 @@ func (x *CommitUploadResponse) GetCreated() bool {
 func (x *CommitUploadResponse) GetIsRepeated() bool {
 	if x != nil {
 		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *CommitUploadResponse) GetIsDeletedInSilence() bool {
+	if x != nil {
+		return x.IsDeletedInSilence
 	}
 	return false
 }
@@ -1095,8 +1123,10 @@ type DeleteFileRequest struct {
 	Pending *FileVersion `protobuf:"bytes,60,opt,name=pending,proto3" json:"pending,omitempty"`
 	// With reference, that its name has released it and a client is deleting the file by hash. No retention then applies.
 	PrecedesHashDelete bool `protobuf:"varint,61,opt,name=precedes_hash_delete,json=precedesHashDelete,proto3" json:"precedes_hash_delete,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a delete by hash, the gateway's Unix time. It needs catalog version 3.
+	OperationMs   int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteFileRequest) Reset() {
@@ -1183,6 +1213,13 @@ func (x *DeleteFileRequest) GetPrecedesHashDelete() bool {
 		return x.PrecedesHashDelete
 	}
 	return false
+}
+
+func (x *DeleteFileRequest) GetOperationMs() int64 {
+	if x != nil {
+		return x.OperationMs
+	}
+	return 0
 }
 
 type DeleteFileResponse struct {
@@ -1826,7 +1863,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xfe\x01\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xa6\x02\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1836,7 +1873,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rlate_peer_ids\x18\x05 \x03(\x06R\vlatePeerIds\x12+\n" +
 	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\x12\x1f\n" +
 	"\vrequest_key\x18\x15 \x01(\fR\n" +
-	"requestKey\"\xe3\x01\n" +
+	"requestKey\x12&\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\xe3\x01\n" +
 	"\x13BeginUploadResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -1855,7 +1893,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnly\"\xe0\x01\n" +
+	"verifyOnly\"\x88\x02\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1868,11 +1906,13 @@ const file_wire_shard_proto_rawDesc = "" +
 	"placements\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\fR\treference\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
-	"requestKey\"Q\n" +
+	"requestKey\x12&\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\x84\x01\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +
-	"isRepeated\"\x7f\n" +
+	"isRepeated\x121\n" +
+	"\x15is_deleted_in_silence\x18\x16 \x01(\bR\x12isDeletedInSilence\"\x7f\n" +
 	"\x11GenerationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1896,7 +1936,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"\xd8\x02\n" +
+	"\fKIND_CORRUPT\x10\x03\"\xfb\x02\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1906,7 +1946,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"requestKey\x125\n" +
 	"\bdeadline\x18\x15 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x124\n" +
 	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x120\n" +
-	"\x14precedes_hash_delete\x18= \x01(\bR\x12precedesHashDelete\"\xb2\x01\n" +
+	"\x14precedes_hash_delete\x18= \x01(\bR\x12precedesHashDelete\x12!\n" +
+	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\"\xb2\x01\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +

@@ -1238,7 +1238,9 @@ type CommitUpload struct {
 	// The churn group of each of synced_placements. It needs catalog version 2; without it, they count as distinct.
 	SyncedGroups []int32 `protobuf:"varint,7,rep,packed,name=synced_groups,json=syncedGroups,proto3" json:"synced_groups,omitempty"`
 	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 3.
-	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 3.
+	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1331,13 @@ func (x *CommitUpload) GetRequestKey() []byte {
 	return nil
 }
 
+func (x *CommitUpload) GetSilentSinceMs() int64 {
+	if x != nil {
+		return x.SilentSinceMs
+	}
+	return 0
+}
+
 type AbortUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1388,7 +1397,9 @@ type RemoveReference struct {
 	// When set, the command applies only to this version of the file.
 	Expected *wire.FileVersion `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
 	// As in holdfast.wire.DeleteFileRequest. It needs catalog version 3.
-	RequestKey    []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in holdfast.wire.DeleteFileRequest. It is recorded only with request_key.
+	OperationMs   int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1460,13 @@ func (x *RemoveReference) GetRequestKey() []byte {
 		return x.RequestKey
 	}
 	return nil
+}
+
+func (x *RemoveReference) GetOperationMs() int64 {
+	if x != nil {
+		return x.OperationMs
+	}
+	return 0
 }
 
 // AddHolder reserves slots for writes to a peer.
@@ -2304,7 +2322,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
-	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\x9e\x02\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xc6\x02\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2316,18 +2334,20 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\treference\x18\x06 \x01(\fR\treference\x12#\n" +
 	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
-	"requestKey\"J\n" +
+	"requestKey\x12&\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xa1\x01\n" +
+	"generation\"\xc4\x01\n" +
 	"\x0fRemoveReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x126\n" +
 	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
-	"requestKey\"{\n" +
+	"requestKey\x12!\n" +
+	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\"{\n" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +

@@ -16,7 +16,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func TestCopyOfSilentClientKeepsLaterDelete(t *testing.T) {
@@ -44,6 +43,15 @@ func (c testCluster) requireSilenceRefusal(status int, body string) {
 // It calls commitLaterChange after minSilence, resumes the gateway, and returns the answer.
 func (c testCluster) sendSilentRequest(request *http.Request, commitLaterChange func()) (status int, body string) {
 	c.T.Helper()
+	return c.sendToPausedGateway(request, func(conn *net.TCPConn) {
+		c.dropProbes(conn)
+		commitLaterChange()
+	})
+}
+
+// sendToPausedGateway is sendSilentRequest for a client that acknowledges probes.
+func (c testCluster) sendToPausedGateway(request *http.Request, commitLaterChange func(*net.TCPConn)) (status int, body string) {
+	c.T.Helper()
 	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), makeContent()) // The gateway has started completely.
 	paused := c.ListNodes(localcluster.RoleGateway)[1]
 	c.ApplyToNodes(c.PauseNode, paused)
@@ -58,8 +66,7 @@ func (c testCluster) sendSilentRequest(request *http.Request, commitLaterChange 
 		}
 		return nil
 	})
-	c.dropProbes(conn.(*net.TCPConn))
-	commitLaterChange()
+	commitLaterChange(conn.(*net.TCPConn))
 	c.ApplyToNodes(c.ResumeNode, paused)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	c.Require(err)
@@ -130,15 +137,34 @@ func TestDeleteByHashOfSilentClientKeepsLaterUpload(t *testing.T) {
 }
 
 func TestUploadByHashOfSilentClientKeepsLaterDelete(t *testing.T) {
+	c := startCluster(t)
+	for _, isStored := range []bool{true, false} {
+		content := makeContent()
+		if isStored {
+			c.Upload(content)
+		}
+		c.requireSilenceRefusal(c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodPut, "/v1/files", bytes.NewReader(content)), func() {
+			// The paused gateway cannot confirm the delete.
+			c.RequireStatus(http.StatusAccepted, http.MethodDelete, makeFilePath(content), nil)
+		}))
+		c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
+		c.Upload(content)
+		c.requireContent(makeFilePath(content), content)
+	}
+}
+
+func TestUploadByHashOfWaitingClientFollowsDelete(t *testing.T) {
 	c, content := startCluster(t), makeContent()
 	c.Upload(content)
-	c.sendSilentRequest(c.newSecondGatewayRequest(http.MethodPut, "/v1/files", bytes.NewReader(content)), func() {
-		// The paused gateway cannot confirm the delete.
-		c.RequireStatus(http.StatusAccepted, http.MethodDelete, makeFilePath(content), nil)
+	c.WaitUntil(func() error {
+		status, body := c.sendToPausedGateway(c.newSecondGatewayRequest(http.MethodPut, "/v1/files", bytes.NewReader(content)), func(*net.TCPConn) {
+			c.RequireStatus(http.StatusAccepted, http.MethodDelete, makeFilePath(content), nil)
+		})
+		// On a loaded machine, the silence can be too long for a probe.
+		if status != http.StatusCreated {
+			return fmt.Errorf("the upload has status %d: %s; expected 201", status, body)
+		}
+		return nil
 	})
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodHead, makeFilePath(content), nil).StatusCode == http.StatusOK {
-		symptom = errors.New("the deleted file exists again")
-	}
-	testutil.ExpectIntermittentFailure(t, "an upload by hash whose client left during an outage can undo a later delete", symptom)
+	c.requireContent(makeFilePath(content), content)
 }
