@@ -39,6 +39,8 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 		if t.applyDetectedRollback(command.BeginRollback.LostPosition, now) && command.BeginRollback.ClosesPublicBuckets && t.meta.Shard == 0 {
 			return Result{ClosedBuckets: t.closePublicBuckets()}
 		}
+	case *wire.HistoryCommand_SkipPlacements:
+		t.skipLostPlacements(command.SkipPlacements)
 	case *wire.HistoryCommand_RecordProgress:
 		return t.recordRecoveryProgress(command.RecordProgress)
 	case *wire.HistoryCommand_PinFiles:

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
@@ -56,6 +57,41 @@ func hasHigherBase(position *wire.HistoryPosition, meta *catalogpb.ShardMeta) bo
 func (t *shardTransaction) adoptNumberBases(position *wire.HistoryPosition) {
 	t.meta.GenerationBase = max(t.meta.GenerationBase, position.GenerationBase)
 	t.meta.PlacementBase = max(t.meta.PlacementBase, position.PlacementBase)
+}
+
+// MayReusePlacements reports whether position precedes a recorded rollback, and meta's placement base is less than
+// minPlacementGap above its base. Each rollback puts the base ahead of the clock, so that is possible if the lost history
+// had rollbacks of its own. It is false for every position of meta's own history.
+func MayReusePlacements(meta *catalogpb.ShardMeta, position *wire.HistoryPosition) bool {
+	base := position.GetPlacementBase()
+	if base == 0 || base > math.MaxUint32-2*minPlacementGap {
+		return false
+	}
+	precedesRollback := position.Epoch != meta.Epoch || position.GenerationBase < meta.ProvenRollbackBase
+	return precedesRollback && meta.PlacementBase < base+minPlacementGap
+}
+
+// skipLostPlacements renumbers the holders of earlier terms' volumes above the placements of a lost history, because a
+// peer ignores an order below the placement of its copy. Evictions and drops stay on record, since their orders may be in transit.
+func (t *shardTransaction) skipLostPlacements(position *wire.HistoryPosition) {
+	if !MayReusePlacements(t.meta, position) {
+		return
+	}
+	t.meta.PlacementBase = position.PlacementBase + minPlacementGap
+	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
+	t.fail(err)
+	for _, volumeID := range volumeIDs {
+		if IsOfCurrentTerm(t.meta, volumeID) {
+			continue
+		}
+		volume := t.editVolume(volumeID) // It raises LastPlacement to the base.
+		// A peer finds a staged transfer by its placement number, so that transfer is fenced instead.
+		volume.Holders = slices.DeleteFunc(volume.Holders, func(holder Holder) bool { return holder.State == HolderStaged })
+		for index := range volume.Holders {
+			volume.LastPlacement++
+			volume.Holders[index].Placement = volume.LastPlacement
+		}
+	}
 }
 
 // IsOfCurrentTerm reports whether the shard's current term created a volume, which then has no lost history.

@@ -168,7 +168,9 @@ func (w *peerWitnesses) callPeer(ctx context.Context, peerID uint64, state peerW
 	}
 	// A peer that was away may still have a position that a recorded rollback accounts for.
 	stored := openPosition(w.Key, w.shard, response.GetSealed())
-	if state.isChecked = stored.GetTimeMs() <= w.Shard.GetMeta().History.GetRollbackTimeMs(); !state.isChecked {
+	if stored.GetTimeMs() <= w.Shard.GetMeta().History.GetRollbackTimeMs() {
+		state.isChecked, _ = w.history.skipLostPlacements(stored.GetPosition())
+	} else {
 		state.isChecked, _ = w.history.checkPosition(stored.Position)
 	}
 	return state

@@ -125,8 +125,7 @@ func (h *historyMonitor) checkPosition(position *wire.HistoryPosition) (isChecke
 	if position.GetTermId() == 0 || position.TermId == h.termID {
 		return true, nil
 	}
-	// The root replica may lag behind the shard.
-	if !h.HasCatalogVersion(wire.CatalogVersion3) && h.Shard.GetMeta().CatalogVersion < wire.CatalogVersion3 {
+	if !h.canProposeBases() {
 		position = &wire.HistoryPosition{Epoch: position.Epoch, TermId: position.TermId, ChangeCount: position.ChangeCount}
 	}
 	h.rollbackMutex.Lock()
@@ -137,14 +136,38 @@ func (h *historyMonitor) checkPosition(position *wire.HistoryPosition) (isChecke
 		isLost, err = catalog.IsPositionLost(reader, meta, position)
 		return err
 	})
-	if err != nil || !isLost {
-		return err == nil, err
+	if err != nil {
+		return false, err
+	}
+	if !isLost {
+		return h.skipLostPlacements(position)
 	}
 	if !h.hasBegunTerm() {
 		return false, nil
 	}
 	// The state machine repeats the comparison, so a deposed leader records nothing.
 	if err = h.recordRollback(term, position); term.Err() != nil {
+		err = newTermEndedError()
+	}
+	return err == nil, err
+}
+
+// canProposeBases reports whether a command may have a position's bases. The root replica may lag behind the shard.
+func (h *historyMonitor) canProposeBases() bool {
+	return h.HasCatalogVersion(wire.CatalogVersion3) || h.Shard.GetMeta().CatalogVersion >= wire.CatalogVersion3
+}
+
+// skipLostPlacements is checkPosition for a position that shows no new rollback. position may be nil.
+func (h *historyMonitor) skipLostPlacements(position *wire.HistoryPosition) (isChecked bool, err error) {
+	term := h.waitForTerm()
+	if !h.canProposeBases() || !catalog.MayReusePlacements(h.Shard.GetMeta(), position) {
+		return true, nil
+	}
+	if !h.hasBegunTerm() {
+		return false, nil
+	}
+	// The state machine repeats the comparison, so concurrent reports of one base renumber the holders once.
+	if err = h.proposeHistory(term, &wire.HistoryCommand{Command: &wire.HistoryCommand_SkipPlacements{SkipPlacements: position}}); term.Err() != nil {
 		err = newTermEndedError()
 	}
 	return err == nil, err

@@ -544,6 +544,7 @@ type HistoryCommand struct {
 	//	*HistoryCommand_BeginRollback
 	//	*HistoryCommand_RecordProgress
 	//	*HistoryCommand_PinFiles
+	//	*HistoryCommand_SkipPlacements
 	Command       isHistoryCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -629,6 +630,15 @@ func (x *HistoryCommand) GetPinFiles() *PinFilesRequest {
 	return nil
 }
 
+func (x *HistoryCommand) GetSkipPlacements() *HistoryPosition {
+	if x != nil {
+		if x, ok := x.Command.(*HistoryCommand_SkipPlacements); ok {
+			return x.SkipPlacements
+		}
+	}
+	return nil
+}
+
 type isHistoryCommand_Command interface {
 	isHistoryCommand_Command()
 }
@@ -649,6 +659,11 @@ type HistoryCommand_PinFiles struct {
 	PinFiles *PinFilesRequest `protobuf:"bytes,5,opt,name=pin_files,json=pinFiles,proto3,oneof"`
 }
 
+type HistoryCommand_SkipPlacements struct {
+	// A position from before a recorded rollback, whose placement numbers the shard must skip. It needs catalog version 3.
+	SkipPlacements *HistoryPosition `protobuf:"bytes,30,opt,name=skip_placements,json=skipPlacements,proto3,oneof"`
+}
+
 func (*HistoryCommand_BeginTermId) isHistoryCommand_Command() {}
 
 func (*HistoryCommand_BeginRollback) isHistoryCommand_Command() {}
@@ -656,6 +671,8 @@ func (*HistoryCommand_BeginRollback) isHistoryCommand_Command() {}
 func (*HistoryCommand_RecordProgress) isHistoryCommand_Command() {}
 
 func (*HistoryCommand_PinFiles) isHistoryCommand_Command() {}
+
+func (*HistoryCommand_SkipPlacements) isHistoryCommand_Command() {}
 
 type BeginRollback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,13 +1057,14 @@ const file_wire_history_proto_rawDesc = "" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
 	"\x10rollback_time_ms\x18\x03 \x01(\x03R\x0erollbackTimeMs\x12$\n" +
 	"\x0emay_lack_names\x18\x04 \x01(\bR\fmayLackNames\x12$\n" +
-	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\"\xac\x02\n" +
+	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\"\xf7\x02\n" +
 	"\x0eHistoryCommand\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\rbegin_term_id\x18\x02 \x01(\x06H\x00R\vbeginTermId\x12E\n" +
 	"\x0ebegin_rollback\x18\x03 \x01(\v2\x1c.holdfast.wire.BeginRollbackH\x00R\rbeginRollback\x12J\n" +
 	"\x0frecord_progress\x18\x04 \x01(\v2\x1f.holdfast.wire.RecoveryProgressH\x00R\x0erecordProgress\x12=\n" +
-	"\tpin_files\x18\x05 \x01(\v2\x1e.holdfast.wire.PinFilesRequestH\x00R\bpinFilesB\t\n" +
+	"\tpin_files\x18\x05 \x01(\v2\x1e.holdfast.wire.PinFilesRequestH\x00R\bpinFiles\x12I\n" +
+	"\x0fskip_placements\x18\x1e \x01(\v2\x1e.holdfast.wire.HistoryPositionH\x00R\x0eskipPlacementsB\t\n" +
 	"\acommand\"\x88\x01\n" +
 	"\rBeginRollback\x12C\n" +
 	"\rlost_position\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\flostPosition\x122\n" +
@@ -1111,14 +1129,15 @@ var file_wire_history_proto_depIdxs = []int32{
 	9,  // 3: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
 	10, // 4: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
 	13, // 5: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 6: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	7,  // 7: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	15, // 8: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 6: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	0,  // 7: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	7,  // 8: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	15, // 9: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -1131,6 +1150,7 @@ func file_wire_history_proto_init() {
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
 		(*HistoryCommand_PinFiles)(nil),
+		(*HistoryCommand_SkipPlacements)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

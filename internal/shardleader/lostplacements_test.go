@@ -1,0 +1,78 @@
+package shardleader
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/catalog"
+	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+// positionNetwork has every peer answer ReadPosition with sealedPosition.
+type positionNetwork struct {
+	Network
+	sealedPosition []byte
+}
+
+func (n positionNetwork) Route(peerID uint64) link.Caller {
+	mux := link.NewMux()
+	wire.ReadPosition.Handle(mux, func(context.Context, *wire.PeerPosition) (*wire.PeerPosition, error) {
+		return &wire.PeerPosition{Sealed: n.sealedPosition}, nil
+	})
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if request.Method == wire.ReadPosition.ID {
+			return mux.Call(ctx, request)
+		}
+		return n.Network.Route(peerID).Call(ctx, request)
+	})
+}
+
+func TestCopyOfLostHistoryIsDroppedAfterRestore(t *testing.T) {
+	for _, witness := range []string{"gateway", "peer"} {
+		t.Run(witness, func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 24, groupCount: 6, target: 3, spare: 1}, func(s *simulation) {
+				restoreShard := func(epoch uint32) {
+					s.require(catalog.RestoreShard(s.group.batch, epoch, time.Date(2027, time.January, 1, int(epoch), 0, 0, 0, time.UTC)))
+					s.require(s.group.shard.Load(s.group.batch))
+				}
+				file := s.uploadFiles(1, volumeFileSize)[0]
+				formerIDs := s.listDiskCopies(file)
+				s.stopLeader()
+				backup := s.db.NewBatch()
+				s.require(backup.SetRepr(slices.Clone(s.group.batch.Repr())))
+				restoreShard(2)
+				restoreShard(3)
+				s.startLeader()
+				s.moveAllCopies(file)
+				s.setLeaving(false, formerIDs...)
+				holderIDs, lostPosition := s.listDiskCopies(file), s.leader.Load().GetPosition()
+				s.stopLeader()
+
+				s.group = &memoryGroup{shard: catalog.NewShard(), batch: s.db.NewIndexedBatch()}
+				s.require(s.group.batch.Apply(backup, nil))
+				restoreShard(4)
+				rollbackTimeMs := s.group.shard.GetMeta().History.RollbackTimeMs
+				if witness == "peer" {
+					s.configureTerm = func(_ context.Context, config *Config) {
+						config.Key = &crypt.Key{1}
+						config.Network = positionNetwork{config.Network, sealPosition(config.Key, 0, &wire.TimedPosition{Position: lostPosition, TimeMs: rollbackTimeMs - 1})}
+					}
+				}
+				if s.startLeader(); witness == "gateway" {
+					s.reportPosition("gateway", lostPosition)
+				}
+				s.recoverCopies(file, holderIDs)
+				s.setLeaving(true, holderIDs[0])
+				s.waitForCondition("the leaving peer has no copy", policyHour, func() bool { return !slices.Contains(s.listDiskCopies(file), holderIDs[0]) })
+				s.requireReadable(3, file)
+				if actual := s.group.shard.GetMeta().History.RollbackTimeMs; actual != rollbackTimeMs {
+					s.t.Errorf("rollback_time_ms is %d; expected that of the restore, %d", actual, rollbackTimeMs)
+				}
+			})
+		})
+	}
+}
