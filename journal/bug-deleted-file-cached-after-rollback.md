@@ -2,8 +2,14 @@
 
 **Found by** `make check`, seeds 4 and 21, at `b134eb9`: one violation of `delete-visible` each. An old disk or a restore had lost a file's delete, and a read then succeeded from the cache before `recover` began.
 
-**Cause.** A delete leaves partial segments in memory, and whole ones too if the file's location is not cached. The rolled-back catalog confirms the file, which permits their use. The histories do not show which segments served the two reads. The design lets a forgotten delete be undone until `recover` has run, but the checker accepts that only if a peer or a gateway missed the delete.
+**Cause.** Cached bytes can outlast a delete: partial segments in memory, whole ones if the file's location is not cached, and those of a fetch that ends after the delete. The rolled-back catalog confirms the file, which permitted their use. The histories do not show which segments served the two reads.
 
-**Open.** No fix was tried, and no exemption was added. Left to try: clear `read.File.IsConfirmed` for a location that one of the gateway's tombstones covers. That adds the tombstones' lock to every read, and a file that `recover` keeps despite its tombstones would stay uncached.
+**Fix.** If a gateway has any tombstone of a file, it uses cached bytes only after a holder has returned a segment for the current location. A refreshed location inherits that result, unless a delete or a reset of the shard's locations came between. When the log evicts a file's last tombstone, a background pass drops the file's segments.
 
-**Test.** `TestCacheServesNoDeletedFileAfterRollback`, expected to fail.
+Asking whether a tombstone *covers* the location is not enough, because the gateway revokes it once the rolled-back catalog confirms the file. Removing the bytes with the delete would need a fence at every cache fill, and a sync of the cache directory.
+
+The first version failed `TestUploadsReadNoContentBackFromPeers`: a repeated multipart upload's parts have tombstones, so its completion fetched them all. The upload of such a part now lifts the restriction until the next tombstone arrives (`TestRetainedPartIsCachedOnlyUntilItsNextDelete`).
+
+**Cost.** Content that is uploaded again after a delete or an abort needs one fetch on each gateway whenever its location is not cached, and gets 503 if no holder is reachable then. The first read of any location takes the tombstones' read lock.
+
+**Tests.** `TestCacheServesNoDeletedFileAfterRollback`, `TestFetchThatOutlastsDeleteIsNotServedAfterRollback` and `TestEvictedTombstoneLeavesNoCachedBytes` fail without the fix. `TestContentThatIsStoredAgainAfterDeleteIsCached` bounds the cost. Seeds 4 and 21 pass.

@@ -151,6 +151,7 @@ func New(config Config) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	g.tombstones.onEviction = func(ids map[crypt.FileID]bool) { g.startGoroutine(func() { g.dropSegments(ids) }) }
 	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
 	g.locator, g.slowLocator = startLocator(g, locateCallTimeout), startLocator(g, slowLocateCallTimeout)
 	g.startGoroutine(g.syncTombstoneFile)

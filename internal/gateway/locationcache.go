@@ -57,9 +57,25 @@ func (c *locationCache) getLocation(id crypt.FileID) *location {
 	return found
 }
 
+// putLocation requires the shard's mutex. A delete removes the catalog's previous answer or outdates its cacheVersion, so
+// isStored is never inherited across one.
 func (c *locationCache) putLocation(file *location) {
-	if c != nil {
-		c.locations.Set(file.ID, file)
+	if c == nil {
+		return
+	}
+	if entry, ok := c.locations.GetEntryQuietly(file.ID); ok {
+		if previous := entry.Value; previous.IsFromCatalog && previous.cacheVersion == file.cacheVersion && previous.isStored.Load() {
+			file.isStored.Store(true)
+		}
+	}
+	c.locations.Set(file.ID, file)
+}
+
+// dropSegments removes all cached bytes of files whose tombstones were evicted, and so no longer restrict their use.
+func (g *Gateway) dropSegments(ids map[crypt.FileID]bool) {
+	g.reader.Memory.DropFiles(ids)
+	for id := range ids {
+		g.reader.Disk.DropFile(id)
 	}
 }
 

@@ -38,6 +38,8 @@ type location struct {
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
 	isHashed                  atomic.Bool
+	// isStored is set once no tombstone restricts the file's cached bytes, or a holder has returned a segment.
+	isStored atomic.Bool
 	// refresh is the latest lookup for a successor.
 	refresh atomic.Pointer[pendingLookup]
 }
@@ -45,7 +47,7 @@ type location struct {
 // resolution is the result of a lookup.
 type resolution struct {
 	file *location
-	// isConfirmed means that the file existed after the read began, so cached bytes may be used.
+	// isConfirmed means that the file existed after the read began, according to the catalog.
 	isConfirmed bool
 }
 

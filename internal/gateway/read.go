@@ -61,7 +61,20 @@ func (g *Gateway) ReadRange(ctx context.Context, sha256 [32]byte, offset, length
 }
 
 func (r resolution) describeFile(sha256 [32]byte) read.File {
-	return read.File{File: &r.file.File, SHA256: sha256, IsConfirmed: r.isConfirmed, IsHashed: &r.file.isHashed}
+	return read.File{
+		File: &r.file.File, SHA256: sha256, IsConfirmed: r.isConfirmed && r.file.permitsCachedBytes(),
+		IsHashed: &r.file.isHashed, IsStored: &r.file.isStored,
+	}
+}
+
+// permitsCachedBytes is false for content that was once deleted, until a holder has returned a segment for this location.
+// Cached bytes can outlast a delete, and a catalog that has forgotten the delete confirms the file. A revoked tombstone
+// counts too, because that same catalog revokes it.
+func (file *location) permitsCachedBytes() bool {
+	if !file.isStored.Load() && !file.shard.gateway.tombstones.restrictsCache(file.ID) {
+		file.isStored.Store(true)
+	}
+	return file.isStored.Load()
 }
 
 // readContent limits request.Length to the file, once that is found.

@@ -160,6 +160,7 @@ func (j *job) GetBuffer(chunkIndex int64) []byte {
 func (j *job) FinishChunk(chunkIndex int64) {
 	s := j.getFetch(chunkIndex)
 	if s.missingCount--; s.missingCount == 0 {
+		j.file.IsStored.Store(true)
 		j.finishFlight(s.flight, piece{buffer: s.buffer, source: sourceHolders, cost: j.cost}, nil)
 	}
 }

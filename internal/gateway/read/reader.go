@@ -41,6 +41,8 @@ type File struct {
 	IsConfirmed bool
 	// IsHashed is set once a whole read had the expected SHA-256.
 	IsHashed *atomic.Bool
+	// IsStored is set once a holder has returned a segment.
+	IsStored *atomic.Bool
 }
 
 // Request is a range within a file.
