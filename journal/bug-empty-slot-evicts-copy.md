@@ -1,9 +1,24 @@
 # The slot of an interrupted repair caused the removal of a copy
 
-**Found by** `make check`, seed 14, at `b134eb9`: 200 violations of `no-deletion`. A returning expired peer removed copies that left three where the limit is four. The logs show that repairs had lost their peers 1.5 s earlier. That an empty slot caused these removals is inferred; a simulation shows the mechanism.
+**Found by** `make check`, seed 14, at `b134eb9`: 200 violations of `no-deletion`. A returning expired peer removed copies that left three where the limit is four. The logs show that repairs had lost their peers 1.5 s earlier. That an empty slot caused these removals is inferred; a simulation shows the mechanism. A seed does not fix the timing, and seed 14 has since passed without the fix too. One such run, with added logging, showed the mechanism: a repair reserved 83 slots, found no link to its destination, and copies of all 83 files were evicted 2 s later.
 
-**Cause.** A holder that departs with an empty slot keeps it, because a write may have reached it. Only a reachable copy can be evicted for the excess.
+**Cause.** A holder that departs with an empty slot keeps it, because a write may have reached it. Only a reachable copy can be evicted for the excess. The leader assumed such a write even for files that it never sent.
 
-**Open.** No fix was tried, and no exemption was added. The leader cannot tell this history from one in which only the write's answer was lost, and in which the file is over the limit (`TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit`). The limit comes before `floor`, and another copy is verified first. Left to try: let the gateway report a transfer of which it sent no complete file.
+**Fix, for files that were not sent.** A gateway answers `CopyFiles` with `unsent_generations`, the files of which it did not send every part. The leader remembers the slots that it reserved for a transfer, until it makes the holder an upload's target or a batch ends without that report. Such a slot causes no eviction of a readable copy. It stays taken, so no further write is permitted.
 
-**Test.** `TestSlotOfInterruptedRepairCausesNoRemoval`, expected to fail.
+**Open, with no possible fix, once the last part was sent.** Two histories give every server the same messages:
+
+| The destination stops | Copies after the return | An eviction | No eviction |
+| --- | --- | --- | --- |
+| Before it stores the file | At the limit | Leaves one below the limit | Is right |
+| After it stores the file, before its answer | One over the limit | Is right | Breaks the copy limit, for up to `departure_timeout` |
+
+Only the offline disk differs, so any rule is wrong in one row. The leader evicts, because that breaks neither promise: another copy is verified first, and the file stays readable. The opposite rule was tried. With empty slots never counted, at least 10 of 100 seeds of `TestRandomFaultsKeepPromisesAndConverge` broke the copy limit.
+
+**Open, and not tried.** These empty slots still count, although more evidence could clear some:
+
+- The slot is older than the transfer, as after a lost copy or a missed upload. An earlier write may be in flight.
+- The leader has changed, or the gateway's answer was lost, or the gateway is of an earlier release.
+- The gateway attempted the write, but had no route to the peer. It does not distinguish that from a lost answer. This affects up to 32 files of each request.
+
+**Tests.** `TestSlotOfUnsentFileCausesNoRemoval` and `TestCopyReportsOnlyIncompleteFilesAsUnsent` show the fix. `TestSlotOfUnsentFileCountsAfterUnconfirmedRetry` and `TestSlotOfUnsentFileCountsAfterUnconfirmedUpload` guard the limit. The table's rows are `TestSlotOfInterruptedRepairCausesNoRemoval`, expected to fail, and `TestSlotOfUnconfirmedRepairCountsTowardLimit`.

@@ -54,6 +54,8 @@ type copyJob struct {
 	damaged     []uint64
 	digests     map[uint64][]byte
 	failure     error
+	// sent has the generations of which every part may have reached the destination.
+	sent []uint64
 }
 
 func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
@@ -109,10 +111,25 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
 	answer.DamagedGenerations = []byte(seqset.Of(job.damaged...))
 	answer.IsDestinationFull = job.isDestinationFull.Load()
+	answer.UnsentGenerations = []byte(job.listUnsentFiles())
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
 	}
 	return answer, nil
+}
+
+// listUnsentFiles is called once every copyFile has returned.
+func (j *copyJob) listUnsentFiles() seqset.Set {
+	if j.request.DestinationPeerId == 0 {
+		return ""
+	}
+	return wire.ListGenerations(j.request.Files).Subtract(seqset.Of(j.sent...))
+}
+
+func (j *copyJob) recordSent(file *wire.FileEntry) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.sent = append(j.sent, file.Generation)
 }
 
 func (j *copyJob) recordResult(file *wire.FileEntry, err error) {
@@ -156,6 +173,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		defer cancel()
 	}
 	var digest hash.Hash
+	var sentPartCount atomic.Int64
 	transferPart := func(ctx context.Context, index int64) error {
 		chunks := getPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
@@ -205,6 +223,9 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		}
 		if err != nil || writer == nil {
 			return err
+		}
+		if sentPartCount.Add(1) == countParts(size) {
+			j.recordSent(file)
 		}
 		part, finishTransfer := newSealedPart(sealed), writer.peer.DestinationPace.BeginTransfer()
 		if err = writer.appendPart(ctx, index, part); err == nil {

@@ -159,7 +159,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout<<doubleCount)
 	defer cancel()
-	response, err := wire.CopyFiles.Call(ctx, gateway, &wire.CopyFilesRequest{
+	response, err := l.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
@@ -183,6 +183,22 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
 	return nil
+}
+
+// callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled.
+func (l *Leader) callCopyFiles(ctx context.Context, gateway link.Caller, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+	if request.DestinationPeerId == 0 {
+		return wire.CopyFiles.Call(ctx, gateway, request)
+	}
+	key, batch := holderKey{request.VolumeId, request.DestinationPeerId}, wire.ListGenerations(request.Files)
+	l.unwrittenSlots.beginBatch(key, batch)
+	response, err := wire.CopyFiles.Call(ctx, gateway, request)
+	var unsent seqset.Set
+	if err == nil {
+		unsent, err = seqset.Parse(response.UnsentGenerations)
+	}
+	l.unwrittenSlots.finishBatch(key, batch, unsent)
+	return response, err
 }
 
 // recordTransfer commits what a transfer did, even if the transfer was cancelled. If the command is lost, the peer's

@@ -28,6 +28,8 @@ type fileSlot struct {
 	isVerified bool
 	// isEmptyAfterRollback is set for a slot of listEmptyRestoredSlots.
 	isEmptyAfterRollback bool
+	// isUnwritten is set for a slot of listUnwrittenSlots, unless the job frees a slot for a repair.
+	isUnwritten bool
 }
 
 // getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
@@ -84,6 +86,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
 
 			isEmptyAfterRollback: splitBy(j.listEmptyRestoredSlots(volume, holder)),
+			isUnwritten:          !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder)),
 		})
 	}
 	return files, slots
@@ -125,9 +128,9 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 }
 
 // isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
-// It is also false for a restored slot that is known to be empty.
+// It is also false for a slot that is known to be empty.
 func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
-	return !slot.isEmptyAfterRollback && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
+	return !slot.isEmptyAfterRollback && !slot.isUnwritten && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
 }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.

@@ -94,6 +94,8 @@ type Leader struct {
 	hashDeletes sync.Map
 	// replacements merges the evictions that uploads of one file wait for.
 	replacements singleflight.Group
+	// unwrittenSlots is locked after mutex and the roster.
+	unwrittenSlots unwrittenSlotTable
 
 	mutex   sync.Mutex
 	planner *policy.Planner

@@ -112,3 +112,28 @@ func TestSlotOfInterruptedRepairCausesNoRemoval(t *testing.T) {
 	})
 	testutil.ExpectFailure(t, "the slot of an interrupted repair counts as a copy while its peer is offline", symptom)
 }
+
+// The leader receives the same messages as in TestSlotOfInterruptedRepairCausesNoRemoval, but the slot is filled.
+func TestSlotOfUnconfirmedRepairCountsTowardLimit(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		var losesAnswer atomic.Bool
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network = copyLosingNetwork{config.Network, s, &losesAnswer}
+		}
+		s.stopLeader()
+		s.startLeader()
+		file := s.uploadFiles(40, smallFileSize)[0]
+		holderIDs := s.listDiskCopies(file)
+		s.setOnline(false, holderIDs[0])
+		time.Sleep(4 * policyDay) // The clock is virtual.
+		s.requireReadable(3, file)
+		losesAnswer.Store(true)
+		s.loseFile(true, file, holderIDs[1])
+		s.waitForCondition("a repair loses its answer", 5*policyDay, func() bool { return !losesAnswer.Load() })
+		if copies := s.listDiskCopies(file); len(copies) != 4 {
+			s.t.Fatalf("the peers %v have copies; expected the expired holder and three others", copies)
+		}
+		s.setOnline(true, holderIDs[0])
+		s.waitForCondition("the file is at its limit", time.Minute, func() bool { return len(s.listDiskCopies(file)) == 3 })
+	})
+}

@@ -656,6 +656,9 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 			n.copiedBytes += file.SealedSize
 		default:
 			response.Failure = "a source or the destination failed"
+			if !isRead {
+				response.UnsentGenerations = []byte(seqset.Set(response.UnsentGenerations).Union(seqset.Of(file.Generation)))
+			}
 			if isRead {
 				response.TransferredBytes += file.SealedSize
 				response.IsDestinationFull = n.peers[destinationID-1].isOnline && n.peers[destinationID-1].isFull

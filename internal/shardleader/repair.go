@@ -247,6 +247,8 @@ func (l *Leader) auditNewCopies(ctx context.Context, job *copyJob) error {
 func (l *Leader) writeCopies(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
 	if isStaged || !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
+		l.trackNewSlots(job)
+		defer l.pruneUnwrittenSlots(job)
 		if job.destination.Placement, err = l.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged); err != nil {
 			return err
 		}

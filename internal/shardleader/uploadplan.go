@@ -80,6 +80,7 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 			if !hasCopy && plan.isUnwritable {
 				return false
 			}
+			l.unwrittenSlots.noteUpload(makeHolderKey(volume, holder), file.Generation)
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
 				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable,

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestCopyReportsOnlyIncompleteFilesAsUnsent(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		confirmed, unconfirmed := c.addFile(1, 2*partBytes, 1), c.addFile(2, 100, 1)
+		unread, incomplete := c.addFile(3, 100, 1), c.addFile(4, 8*partBytes, 1)
+		c.peers[0].setCopy(unread.id, nil)
+		c.peers[0].corruptChunk(incomplete.id, 7*partChunks)
+		c.peers[1].mux = link.NewMux()
+		wire.Append.HandleWithPayload(c.peers[1].mux, func(ctx context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+			response, _, err := c.peers[1].handleAppend(ctx, request, payload)
+			if request.File.Generation == unconfirmed.entry.Generation {
+				return nil, nil, link.Errorf(link.CodeAborted, "the answer was lost")
+			}
+			return response, nil, err
+		})
+		response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+			VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2,
+			Files: []*wire.FileEntry{confirmed.entry, unconfirmed.entry, unread.entry, incomplete.entry},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := []uint64{unread.entry.Generation, incomplete.entry.Generation}
+		if actual := slices.Collect(seqset.Set(response.UnsentGenerations).All()); !slices.Equal(actual, expected) {
+			t.Errorf("unsent_generations is %v; expected %v", actual, expected)
+		}
+	})
+}
+
+func TestCopyToStoppedPeerSendsOneWindowOfFiles(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2}
+		for seed := range uint64(200) {
+			request.Files = append(request.Files, c.addFile(seed, 100, 1).entry)
+		}
+		c.peers[1].isStopped.Store(true)
+		response, err := g.copyFiles(t.Context(), request)
+		if count := seqset.Set(response.GetUnsentGenerations()).Count(); err != nil || count < 200-copyFileWindow {
+			t.Errorf("%d of 200 files are unsent, with error %v; expected all but %d", count, err, copyFileWindow)
+		}
+	})
+}
