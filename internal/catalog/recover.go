@@ -18,6 +18,9 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	if wire.GetVolumeShard(command.VolumeId) != t.meta.Shard && len(command.UnconfirmedFiles) > 0 && t.hasCatalogVersion3() {
 		return t.recordWrongShardCopies(command)
 	}
+	if len(command.CoveredFiles) > 0 && t.hasCatalogVersion3() {
+		return t.forgetCoveredFiles(command)
+	}
 	if !isRecoverable(t.meta, command.VolumeId) {
 		return reject(link.CodeInvalid, "volume %016x is not from an earlier term of shard %d", command.VolumeId, t.meta.Shard)
 	}
@@ -35,8 +38,10 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 		} else if file := t.readCoveredFile(volume, entry); file != nil {
 			t.keepFile(entry.FileId, file, outcome)
 		}
-		t.killRestoredUpload(volume, entry)
-		t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))
+		if !t.hasUnconfirmedMarkAfterDelete(command, entry) {
+			t.killRestoredUpload(volume, entry)
+			t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))
+		}
 	}
 	if t.hasCatalogVersion3() {
 		t.applyUnauthenticatedTombstones(volume, command, outcome)
@@ -49,7 +54,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	for _, entry := range command.UnconfirmedFiles {
 		switch {
 		case !volume.Unknown.Contains(entry.Generation):
-		case HasGeneration(t.readFile(entry.FileId)):
+		case HasGeneration(t.readFile(entry.FileId)) && !command.IsDisputed:
 			// The catalog has the content, so the copy is a duplicate and brings no deleted file back.
 			t.recoverFile(volume, entry, command, outcome)
 		default:
@@ -90,7 +95,7 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 		}
 	}
 	if t.hasCatalogVersion3() {
-		t.forgetCoveredCopies(volume.ID, entry)
+		t.forgetCoveredCopies(volume.ID, entry, acknowledgement)
 	}
 }
 

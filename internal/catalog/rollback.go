@@ -158,7 +158,7 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 	if !mayLackFile || t.isDeletedByClient(entry) {
 		return
 	}
-	record := &wire.RecoverVolumeRequest{VolumeId: command.VolumeId, Files: []*wire.FileEntry{entry}}
+	record := &wire.RecoverVolumeRequest{VolumeId: command.VolumeId, Files: []*wire.FileEntry{entry}, IsDisputed: command.IsDisputed}
 	for _, copies := range command.Copies {
 		if seqset.Set(copies.Generations).Contains(entry.Generation) {
 			record.Copies = append(record.Copies, &wire.PeerCopies{PeerId: copies.PeerId, Generations: []byte(seqset.Of(entry.Generation))})
@@ -178,7 +178,7 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 func (t *shardTransaction) recoverUnconfirmedCopy(fileID []byte) {
 	if record := (&wire.RecoverVolumeRequest{}); t.meta.History.GetRollbackTimeMs() != 0 && t.read(makeIDKey(prefixUnrecorded, fileID), record) {
 		// Only holdfast recover has the evidence to replace a committed generation.
-		if !t.hasCatalogVersion3() || t.readFile(fileID).State != catalogpb.FileRecord_STATE_COMMITTED {
+		if !t.hasCatalogVersion3() || t.canUploadRecover(record) && t.readFile(fileID).State != catalogpb.FileRecord_STATE_COMMITTED {
 			t.recoverVolume(record)
 		}
 	}

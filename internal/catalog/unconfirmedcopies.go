@@ -35,11 +35,18 @@ func (t *shardTransaction) readUnconfirmedGenerations(fileID []byte) []*wire.Rec
 	return nil
 }
 
-// writeUnconfirmedGenerations stores records, of which an upload recovers the first.
+func (t *shardTransaction) canUploadRecover(record *wire.RecoverVolumeRequest) bool {
+	return wire.GetVolumeShard(record.VolumeId) == t.meta.Shard && !record.IsDisputed
+}
+
+// writeUnconfirmedGenerations stores records. An upload reads only the first, so that is one that it can recover, if any is.
 func (t *shardTransaction) writeUnconfirmedGenerations(fileID []byte, records []*wire.RecoverVolumeRequest) {
 	if len(records) == 0 {
 		t.forgetUnconfirmedCopy(fileID)
 		return
+	}
+	if index := slices.IndexFunc(records, t.canUploadRecover); index > 0 {
+		records[0], records[index] = records[index], records[0]
 	}
 	records[0].OtherGenerations = records[1:]
 	t.write(makeIDKey(prefixUnrecorded, fileID), records[0])
@@ -66,11 +73,33 @@ func mergeUnconfirmedCopies(record *wire.RecoverVolumeRequest, earlierRecords []
 	return records
 }
 
-// forgetCoveredCopies follows the decision of a generation, which covers no other volume and no later generation.
-func (t *shardTransaction) forgetCoveredCopies(volumeID uint64, decided *wire.FileEntry) {
+// forgetCoveredCopies follows the decision of a generation, which covers no other volume and no later generation. Nor does it
+// cover an earlier one whose mark is from after its upload, unless its delete follows that mark, as acknowledgement shows.
+func (t *shardTransaction) forgetCoveredCopies(volumeID uint64, decided *wire.FileEntry, acknowledgement uint64) {
 	t.writeUnconfirmedGenerations(decided.FileId, slices.DeleteFunc(t.readUnconfirmedGenerations(decided.FileId), func(record *wire.RecoverVolumeRequest) bool {
-		return record.VolumeId == volumeID && record.Files[0].Generation <= decided.Generation
+		generation := record.Files[0].Generation
+		mark := record.Marks[generation].GetAcknowledged()
+		isMarkedLater := mark >= decided.Generation && mark > acknowledgement
+		return record.VolumeId == volumeID && (generation == decided.Generation || generation < decided.Generation && !isMarkedLater)
 	}))
+}
+
+// hasUnconfirmedMarkAfterDelete reports whether an earlier run of recover saw a mark of tombstone's generation that no
+// delete in command follows. The marked peers may be offline now.
+func (t *shardTransaction) hasUnconfirmedMarkAfterDelete(command *wire.RecoverVolumeRequest, tombstone *wire.FileEntry) bool {
+	return t.hasCatalogVersion3() && slices.ContainsFunc(t.readUnconfirmedGenerations(tombstone.FileId), func(record *wire.RecoverVolumeRequest) bool {
+		return record.VolumeId == command.VolumeId && record.Marks[tombstone.Generation].GetAcknowledged() > command.Marks[tombstone.Generation].GetDeleted()
+	})
+}
+
+// forgetCoveredFiles changes no volume, so it removes no copy.
+func (t *shardTransaction) forgetCoveredFiles(command *wire.RecoverVolumeRequest) Result {
+	for _, entry := range command.CoveredFiles {
+		if !t.hasUnconfirmedMarkAfterDelete(command, entry) {
+			t.forgetCoveredCopies(command.VolumeId, entry, command.Marks[entry.Generation].GetDeleted())
+		}
+	}
+	return Result{Recovery: &wire.RecoverVolumeResponse{}}
 }
 
 // listUnconfirmedHolders returns the copies of command.Files that earlier runs of recover have verified.

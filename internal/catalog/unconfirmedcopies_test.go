@@ -127,3 +127,95 @@ func TestTombstoneOfCommittedFileKeepsCopyOfEarlierRun(t *testing.T) {
 		})
 	}
 }
+
+func makeUnconfirmedRequest(peerID, volumeID, generation, mark uint64) *wire.RecoverVolumeRequest {
+	return &wire.RecoverVolumeRequest{
+		VolumeId: volumeID, UnconfirmedFiles: []*wire.FileEntry{{FileId: makeFileID(1), Generation: generation, SealedSize: 100}},
+		Copies: []*wire.PeerCopies{{PeerId: peerID, Generations: []byte(seqset.Of(generation))}},
+		Marks:  map[uint64]*wire.MarkSummary{generation: {Acknowledged: mark}},
+	}
+}
+
+// makeTombstoneRequest returns what recover sends to shard 0 for a MAC whose delete followed mark.
+func makeTombstoneRequest(volumeID, generation, mark uint64) *wire.RecoverVolumeRequest {
+	request := &wire.RecoverVolumeRequest{VolumeId: volumeID, Marks: map[uint64]*wire.MarkSummary{generation: {Acknowledged: mark, Deleted: mark}}}
+	if entries := []*wire.FileEntry{{FileId: makeFileID(1), Generation: generation}}; wire.GetVolumeShard(volumeID) == 0 {
+		request.RemovedFiles = entries
+	} else {
+		request.CoveredFiles = entries
+	}
+	return request
+}
+
+func TestWrongShardCopyIsRecordedBesideOwnShardCopy(t *testing.T) {
+	for name, isUploaded := range map[string]bool{"tombstone": false, "upload": true} {
+		t.Run(name, func(t *testing.T) {
+			shard := openHistoryShard(t)
+			defer shard.close()
+			shard.restore(shard.advanceClock())
+			shard.beginTerm()
+			requireSuccess(t, shard.execute(makeUnconfirmedRequest(1, lostVolumeID, 1, 0)).Err)
+			requireSuccess(t, shard.execute(makeUnconfirmedRequest(2, wire.MakeVolumeID(1, 1, 1), 1, 0)).Err)
+			requireWrongShardCopy := func() {
+				t.Helper()
+				counts := map[uint64]int64{}
+				if err := CountWrongShardCopies(shard.db, 0, counts); err != nil || !maps.Equal(counts, map[uint64]int64{2: 1}) {
+					t.Fatalf("CountWrongShardCopies returned %v and %v; expected one copy on peer 2", counts, err)
+				}
+			}
+			if requireWrongShardCopy(); !isUploaded {
+				requireSuccess(t, shard.execute(makeTombstoneRequest(lostVolumeID, 1, 0)).Err)
+				requireWrongShardCopy()
+				return
+			}
+			shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: otherVolumeID, PeerIds: []uint64{4, 5, 6}})
+			if file, err := ReadFile(shard.db, makeFileID(1)); err != nil || file.VolumeId != lostVolumeID {
+				t.Errorf("ReadFile returned %v and %v; expected the copy of peer 1", file, err)
+			}
+		})
+	}
+}
+
+func TestUploadCommitsNoDisputedGeneration(t *testing.T) {
+	shard := openHistoryShard(t)
+	defer shard.close()
+	shard.restore(shard.advanceClock())
+	shard.beginTerm()
+	request := makeUnconfirmedRequest(1, lostVolumeID, 2, 0)
+	request.IsDisputed = true
+	requireSuccess(t, shard.execute(request).Err)
+	shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: otherVolumeID, PeerIds: []uint64{4, 5, 6}})
+	if shard.isCommitted(1) {
+		t.Error("BeginUpload committed the disputed generation")
+	}
+}
+
+// Generation 1 has mark 7, and its holder is offline when a later run of recover finds the MAC.
+func TestTombstoneKeepsUnconfirmedCopyWithLaterMark(t *testing.T) {
+	for volumeName, volumeID := range map[string]uint64{"own shard": lostVolumeID, "other shard": wire.MakeVolumeID(1, 1, 1)} {
+		for name, test := range map[string]struct {
+			generation, mark uint64
+			isKept           bool
+		}{
+			"delete before the mark": {1, 6, true}, "delete after the mark": {1, 7, false},
+			"second delete before the mark": {2, 0, true}, "second delete after the mark": {2, 7, false}, "second upload after the mark": {8, 0, false},
+		} {
+			t.Run(volumeName+"/"+name, func(t *testing.T) {
+				shard := openHistoryShard(t)
+				defer shard.close()
+				shard.restore(shard.advanceClock())
+				shard.beginTerm()
+				requireCopyAfter := func(request *wire.RecoverVolumeRequest, expected bool) {
+					t.Helper()
+					requireSuccess(t, shard.execute(request).Err)
+					if hasCopy, err := HasUnconfirmedCopy(shard.db, makeFileID(1)); err != nil || hasCopy != expected {
+						t.Fatalf("HasUnconfirmedCopy returned %v and %v; expected %v", hasCopy, err, expected)
+					}
+				}
+				requireCopyAfter(makeUnconfirmedRequest(1, volumeID, 1, 7), true)
+				requireCopyAfter(makeTombstoneRequest(volumeID, test.generation, test.mark), test.isKept)
+				requireCopyAfter(makeTombstoneRequest(volumeID, 1, 7), false)
+			})
+		}
+	}
+}

@@ -18,14 +18,9 @@ const maxCountedWrongShardFiles = 4096
 
 var errCountComplete = errors.New("the count has reached its limit")
 
-// recordWrongShardCopies keeps a file's record of a volume of this shard, because an upload can recover only that.
 func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeRequest) Result {
 	for _, entry := range command.UnconfirmedFiles {
-		earlier := &wire.RecoverVolumeRequest{}
-		isRecoverable := t.read(makeIDKey(prefixUnrecorded, entry.FileId), earlier) && wire.GetVolumeShard(earlier.VolumeId) == t.meta.Shard
-		if !isRecoverable {
-			t.recordUnconfirmedCopy(command, entry)
-		}
+		t.recordUnconfirmedCopy(command, entry)
 	}
 	return Result{Recovery: &wire.RecoverVolumeResponse{}}
 }
@@ -33,15 +28,18 @@ func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeReq
 // CountWrongShardCopies adds to counts, by peer ID, the copies in other shards' volumes of files that are not committed.
 func CountWrongShardCopies(reader pebble.Reader, shard uint32, counts map[uint64]int64) error {
 	fileCount := 0
-	err := scanRecords(reader, prefixUnrecorded, func(key []byte, record *wire.RecoverVolumeRequest) error {
-		if wire.GetVolumeShard(record.VolumeId) == shard {
+	err := scanRecords(reader, prefixUnrecorded, func(key []byte, stored *wire.RecoverVolumeRequest) error {
+		records := selectWrongShardRecords(stored, shard)
+		if len(records) == 0 {
 			return nil
 		}
 		if file, err := ReadFile(reader, key[1:]); err != nil || file.State == catalogpb.FileRecord_STATE_COMMITTED {
 			return err
 		}
-		for _, copies := range record.Copies {
-			counts[copies.PeerId]++
+		for _, record := range records {
+			for _, copies := range record.Copies {
+				counts[copies.PeerId]++
+			}
 		}
 		if fileCount++; fileCount == maxCountedWrongShardFiles {
 			return errCountComplete
@@ -60,7 +58,11 @@ func ListWrongShardCopies(reader pebble.Reader, shard uint32, fileID []byte) ([]
 	if found, err := readRecord(reader, makeIDKey(prefixUnrecorded, fileID), stored); !found || err != nil {
 		return nil, err
 	}
+	return selectWrongShardRecords(stored, shard), nil
+}
+
+func selectWrongShardRecords(stored *wire.RecoverVolumeRequest, shard uint32) []*wire.RecoverVolumeRequest {
 	return slices.DeleteFunc(splitGenerations(stored), func(record *wire.RecoverVolumeRequest) bool {
 		return wire.GetVolumeShard(record.VolumeId) == shard
-	}), nil
+	})
 }

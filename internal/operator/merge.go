@@ -65,17 +65,19 @@ func (r *recovery) planMerge(ctx context.Context, volumeID uint64, found claim, 
 	return &wire.Merge{RecordedVolumeId: recorded.VolumeId, RecordedGeneration: recorded.File.GetGeneration(), KeepsRecorded: recordedCount >= foundCount}
 }
 
-// excludeDisputedClaims counts as duplicates, and omits, the claims whose file has an earlier generation without a MAC that
+// excludeDisputedClaims counts as duplicates, and separates, the claims whose file has an earlier generation without a MAC that
 // would win a merge between volumes. A copy does not authenticate its generation, and a later one removes the earlier copies.
-func (r *recovery) excludeDisputedClaims(ctx context.Context, volumeID uint64, claims []claim, listed *evidence, undecided seqset.Set, report *RecoveryReport) []claim {
-	return slices.DeleteFunc(claims, func(c claim) bool {
+func (r *recovery) excludeDisputedClaims(ctx context.Context, volumeID uint64, claims []claim, listed *evidence, undecided seqset.Set, report *RecoveryReport) (undisputed, disputed []claim) {
+	undisputed = slices.DeleteFunc(claims, func(c claim) bool {
 		peerIDs, requiredCount := listed.listEarlierCopyPeers(c, undecided), min(len(listed.witnesses[c])+1, wire.AcknowledgementGroups)
 		isDisputed := len(peerIDs) >= requiredCount && r.countUndamagedCopies(ctx, volumeID, c.makeEntry(), peerIDs) >= requiredCount
 		if isDisputed {
 			report.DuplicateFiles++
+			disputed = append(disputed, c)
 		}
 		return isDisputed
 	})
+	return undisputed, disputed
 }
 
 // countIntactCopies counts the copies that a gateway reads back.

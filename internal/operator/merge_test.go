@@ -17,7 +17,7 @@ func TestCopiesThatNoGatewayReadsDisputeLaterGeneration(t *testing.T) {
 		listed.addListing(uint64(index+1), []claim{c})
 	}
 	r, report := &recovery{Session: &Session{}, view: presence.NewView(nil, nil)}, &RecoveryReport{}
-	if claims := r.excludeDisputedClaims(t.Context(), testVolumeID, []claim{later}, listed, seqset.Of(4, 5), report); len(claims) != 0 || report.DuplicateFiles != 1 {
+	if claims, _ := r.excludeDisputedClaims(t.Context(), testVolumeID, []claim{later}, listed, seqset.Of(4, 5), report); len(claims) != 0 || report.DuplicateFiles != 1 {
 		t.Fatalf("the remaining claims are %v, with %d duplicates; expected none and 1", claims, report.DuplicateFiles)
 	}
 }

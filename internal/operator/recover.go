@@ -303,7 +303,10 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		listed := r.collectEvidence(ctx, volumeID)
 		result := listed.classifyClaims(seqset.Range(1, seqset.MaxValue), "", r.MinCopies)
 		report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates))
-		return report, r.recordWrongShardFiles(ctx, volumeID, listed, slices.Concat(result.candidates, result.unconfirmed))
+		if err := r.recordWrongShardFiles(ctx, volumeID, listed, slices.Concat(result.candidates, result.unconfirmed)); err != nil {
+			return report, err
+		}
+		return report, r.forgetCoveredClaims(ctx, volumeID, listed, result)
 	}
 	state, err := wire.GetRecoveryState.Call(ctx, r.getShardLeader(shard), &wire.VolumeRequest{Shard: shard, VolumeId: volumeID})
 	if err != nil || len(state.Unknown)+len(state.Inherited) == 0 {
@@ -314,15 +317,15 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	result := listed.classifyClaims(seqset.Set(state.Unknown), seqset.Set(state.Inherited), r.MinCopies)
 	isInWrongShard := func(c claim) bool { return wire.GetFileShard(c.fileID, shardCount) != shard }
 	wrongShardClaims := slices.DeleteFunc(slices.Concat(result.candidates, result.unconfirmed), func(c claim) bool { return !isInWrongShard(c) })
-	// The digests are by generation, so a false claim's must not pass for those of the volume's other claims.
-	if err := r.recordWrongShardFiles(ctx, volumeID, &evidence{witnesses: listed.witnesses, digests: map[uint64][]byte{}}, wrongShardClaims); err != nil {
+	if err := r.recordWrongShardFiles(ctx, volumeID, listed.copyWithoutDigests(), wrongShardClaims); err != nil {
 		return report, err
 	}
 	candidates := slices.DeleteFunc(result.candidates, isInWrongShard)
 	report.UnconfirmedFiles, report.WrongShardFiles = int64(len(result.unconfirmed)), int64(len(result.candidates)-len(candidates))
 	undecided := seqset.Set(state.Unknown).Union(seqset.Set(state.Inherited))
-	candidates = r.excludeDisputedClaims(ctx, volumeID, candidates, listed, undecided, &report)
-	result.unconfirmed = r.excludeDisputedClaims(ctx, volumeID, result.unconfirmed, listed, undecided, &report)
+	result.unconfirmed = slices.DeleteFunc(result.unconfirmed, isInWrongShard)
+	candidates, disputed := r.excludeDisputedClaims(ctx, volumeID, candidates, listed, undecided, &report)
+	undisputed, disputedUnconfirmed := r.excludeDisputedClaims(ctx, volumeID, result.unconfirmed, listed, undecided, &report)
 	verified := r.verifyUnknownFiles(ctx, volumeID, listed, candidates)
 	report.UnverifiedFiles = int64(len(candidates) - len(verified))
 	commit := func(batch []claim, request *wire.RecoverVolumeRequest) (duplicates []claim, err error) {
@@ -340,6 +343,19 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		undeleted := slices.DeleteFunc(slices.Clone(recovered), func(c claim) bool { return !listed.isDeleted(c.fileID, c.generation) })
 		r.recordKeptFiles(ctx, volumeID, slices.Concat(response.KeptFiles, makeEntries(undeleted)), listed)
 		return selectClaims(batch, response.DuplicateGenerations), r.reportFiles(recovered, listed)
+	}
+	if r.directory.HasCatalogVersion(wire.CatalogVersion3) {
+		// If a later run's tombstones delete the earlier generation, these copies are the file's only ones.
+		disputed = r.verifyUnknownFiles(ctx, volumeID, listed.copyWithoutDigests(), slices.Concat(disputed, disputedUnconfirmed))
+		for batch := range slices.Chunk(disputed, maxCommandFiles) {
+			if _, err := commit(batch, &wire.RecoverVolumeRequest{UnconfirmedFiles: makeEntries(batch), IsDisputed: true}); err != nil {
+				return report, err
+			}
+		}
+	}
+	// Later runs no longer see a generation that is dead in its volume's shard, or a removed copy, so this comes first.
+	if err := r.forgetCoveredClaims(ctx, volumeID, listed, result); err != nil {
+		return report, err
 	}
 	for batch := range slices.Chunk(result.removed, maxCommandFiles) {
 		if _, err := commit(batch, &wire.RecoverVolumeRequest{RemovedFiles: makeEntries(batch)}); err != nil {
@@ -367,7 +383,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 	}); err != nil {
 		return report, err
 	}
-	mergedCount, unconfirmed := report.MergedFiles, r.verifyUnknownFiles(ctx, volumeID, listed, slices.DeleteFunc(result.unconfirmed, isInWrongShard))
+	mergedCount, unconfirmed := report.MergedFiles, r.verifyUnknownFiles(ctx, volumeID, listed, undisputed)
 	err = commitFiles(unconfirmed, func(files []*wire.FileEntry) *wire.RecoverVolumeRequest {
 		return &wire.RecoverVolumeRequest{UnconfirmedFiles: files}
 	})

@@ -615,10 +615,16 @@ type RecoverVolumeRequest struct {
 	CoveredCopyPeerIds []uint64 `protobuf:"fixed64,14,rep,packed,name=covered_copy_peer_ids,json=coveredCopyPeerIds,proto3" json:"covered_copy_peer_ids,omitempty"`
 	// Tombstones that wire.MinWitnesses peers list without a MAC. It needs catalog version 3.
 	UnauthenticatedTombstones []*FileEntry `protobuf:"bytes,15,rep,name=unauthenticated_tombstones,json=unauthenticatedTombstones,proto3" json:"unauthenticated_tombstones,omitempty"`
-	// Only in a shard's record of an unconfirmed file: the records of that file's other generations, latest first.
+	// Only in a shard's record of an unconfirmed file: the records of that file's other generations.
 	OtherGenerations []*RecoverVolumeRequest `protobuf:"bytes,16,rep,name=other_generations,json=otherGenerations,proto3" json:"other_generations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An earlier generation would win against each of unconfirmed_files, so neither a merge nor an upload may commit
+	// them. It needs catalog version 3.
+	IsDisputed bool `protobuf:"varint,17,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	// Generations that a wire.TombstoneMAC covers, and that are in no removed_files for this shard. The volume may be another
+	// shard's. This field only removes records of unconfirmed files, and comes with marks alone. It needs catalog version 3.
+	CoveredFiles  []*FileEntry `protobuf:"bytes,18,rep,name=covered_files,json=coveredFiles,proto3" json:"covered_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeRequest) Reset() {
@@ -759,6 +765,20 @@ func (x *RecoverVolumeRequest) GetUnauthenticatedTombstones() []*FileEntry {
 func (x *RecoverVolumeRequest) GetOtherGenerations() []*RecoverVolumeRequest {
 	if x != nil {
 		return x.OtherGenerations
+	}
+	return nil
+}
+
+func (x *RecoverVolumeRequest) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
+}
+
+func (x *RecoverVolumeRequest) GetCoveredFiles() []*FileEntry {
+	if x != nil {
+		return x.CoveredFiles
 	}
 	return nil
 }
@@ -1966,7 +1986,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
 	"\rRecoveryState\x12\x18\n" +
 	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\x84\t\n" +
+	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xe4\t\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -1984,7 +2004,10 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x12tombstone_peer_ids\x18\r \x03(\x06R\x10tombstonePeerIds\x121\n" +
 	"\x15covered_copy_peer_ids\x18\x0e \x03(\x06R\x12coveredCopyPeerIds\x12W\n" +
 	"\x1aunauthenticated_tombstones\x18\x0f \x03(\v2\x18.holdfast.wire.FileEntryR\x19unauthenticatedTombstones\x12P\n" +
-	"\x11other_generations\x18\x10 \x03(\v2#.holdfast.wire.RecoverVolumeRequestR\x10otherGenerations\x1aO\n" +
+	"\x11other_generations\x18\x10 \x03(\v2#.holdfast.wire.RecoverVolumeRequestR\x10otherGenerations\x12\x1f\n" +
+	"\vis_disputed\x18\x11 \x01(\bR\n" +
+	"isDisputed\x12=\n" +
+	"\rcovered_files\x18\x12 \x03(\v2\x18.holdfast.wire.FileEntryR\fcoveredFiles\x1aO\n" +
 	"\vMergesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.holdfast.wire.MergeR\x05value:\x028\x01\x1aT\n" +
@@ -2153,25 +2176,26 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	35, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
 	35, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
 	10, // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
-	35, // 13: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	17, // 14: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 15: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 16: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 17: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 18: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 19: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 20: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 21: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 22: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 23: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 24: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 25: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 26: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	35, // 13: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
+	35, // 14: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
+	17, // 15: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 16: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 17: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 18: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 19: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 20: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 21: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 22: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 23: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 24: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 25: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 27: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
