@@ -108,17 +108,17 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 	return local
 }
 
-// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two files or two directories at
-// one depth. In different directories they can also be a source and a local mirror, unless bucket does not exist.
+// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two paths at one depth. A file and a
+// directory, or paths in different directories, can also be a source and a local mirror, unless bucket does not exist.
 func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) bool {
 	firstInfo, firstErr := os.Stat(first)
 	secondInfo, secondErr := os.Stat(second)
-	if firstErr != nil || secondErr != nil || firstInfo.IsDir() != secondInfo.IsDir() || os.SameFile(firstInfo, secondInfo) {
+	if firstErr != nil || secondErr != nil || os.SameFile(firstInfo, secondInfo) {
 		return false
 	}
 	first, second = filepath.Clean(first), filepath.Clean(second)
 	separator := string(filepath.Separator)
-	return filepath.Dir(first) == filepath.Dir(second) ||
+	return filepath.Dir(first) == filepath.Dir(second) && firstInfo.IsDir() == secondInfo.IsDir() ||
 		strings.Count(first, separator) == strings.Count(second, separator) && errors.Is(r.checkBucket(ctx, bucket), client.ErrNotFound)
 }
 

@@ -61,10 +61,14 @@ func TestNginxExample(t *testing.T) {
 			t.Errorf("%s %s returned %q; expected %q", method, path, actual, expectedPrefix)
 		}
 	}
-	expectResponse("206  os", "GET", "/poster", "Range", "bytes=1-2")
+	expectResponse("206 MISS os", "GET", "/poster", "Range", "bytes=1-2")
 	expectResponse("412", "GET", "/poster", "Range", "bytes=1-2", "If-Match", `"other"`)
 	expectResponse("200 MISS poster", "GET", "/poster")
 	expectResponse("200 HIT poster", "GET", "/poster")
+	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/poster", "replacement")
+	expectResponse("206 HIT ster", "GET", "/poster", "Range", "bytes=2-")
+	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/letter", "letter", "X-Amz-Meta-Transcript: "+strings.Repeat("a", 8000))
+	expectResponse("200 MISS letter", "GET", "/letter")
 	expectResponse("200 MISS photo", "GET", "/photo")
 	expectResponse("200 MISS photo", "GET", "/a%20b%3F%C3%A9+%25")
 	expectResponse("404", "GET", "//poster")

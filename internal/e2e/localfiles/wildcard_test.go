@@ -25,3 +25,14 @@ func TestPutRefusesWildcardAcrossDirectories(t *testing.T) {
 	}
 	c.expectObject("family/cover.jpg", "1998")
 }
+
+func TestPutRefusesWildcardOfDirectoryAndFile(t *testing.T) {
+	c := startCluster(t)
+	c.writeFile("scans/1998/cover.tif", "cover")
+	c.writeFile("scans/notes.txt", "notes")
+	command := c.NewCommand("put", "scans/1998", "scans/notes.txt")
+	command.Dir = c.directory
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(cliutil.ExitUsage) {
+		t.Errorf("the put returned %v: %s; expected exit code %d", err, output, cliutil.ExitUsage)
+	}
+}

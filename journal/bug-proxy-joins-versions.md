@@ -1,0 +1,9 @@
+# The nginx example joined two versions in one download
+
+**Found by** a model tester of the clients. After an overwrite, and within `max-age`, wget lost its connection once, and exited with 0 with the old object's start and the new one's end.
+
+**Cause.** `gallery.conf` answered whole objects from its cache and every range from the gateways, and wget resumes without `If-Range`.
+
+**Fix.** `proxy_cache_max_range_offset 0` replaces the map: a range bypasses the cache only if the object is not in it. **Test.** `TestNginxExample`.
+
+**Limit.** As with any HTTP server, a client that resumes without `If-Range` still joins two versions if the served one changes between its requests, here when the entry expires.
