@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -280,23 +281,31 @@ func (l *Leader) verifyHolder(ctx context.Context, volume *catalog.Volume, holde
 	}
 }
 
-// readBackCopies verifies a peer's copies. Each batch is its own job, because a job ends after two failed batches.
+// readBackCopies verifies a peer's copies.
 func (l *Leader) readBackCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact, damaged seqset.Set) {
-	for {
-		if copies = copies.Intersect(l.getVolume(volumeID).Live); copies.IsEmpty() {
-			return intact, damaged
+	job := &copyJob{volumeID: volumeID, files: copies, sourcePeerIDs: []uint64{peerID}}
+	if err := l.verifyAllBatches(ctx, job); err != nil {
+		l.Logger.Info("a copy failed verification", "error", err)
+	}
+	return job.copied, job.damaged
+}
+
+// verifyAllBatches runs a job without a destination. Each batch is its own job, because a job ends after two failed batches.
+func (l *Leader) verifyAllBatches(ctx context.Context, job *copyJob) (firstFailure error) {
+	for remaining := job.files; ; {
+		if remaining = remaining.Intersect(l.getVolume(job.volumeID).Live); remaining.IsEmpty() {
+			return firstFailure
 		}
-		job := &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{peerID}}
+		batch := &copyJob{volumeID: job.volumeID, sourcePeerIDs: job.sourcePeerIDs}
 		var err error
-		if _, job.files, err = l.readManifest(volumeID, copies, maxBatchFiles, maxBatchBytes); err == nil {
-			err = l.runCopyJob(ctx, job)
+		if _, batch.files, err = l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes); err == nil {
+			err = l.runCopyJob(ctx, batch)
 		}
-		intact, damaged, copies = intact.Union(job.copied), damaged.Union(job.damaged), copies.Subtract(job.files)
-		if err != nil {
-			l.Logger.Info("a copy failed verification", "error", err)
-		}
-		if ctx.Err() != nil || err != nil && !job.hasPeerFailed {
-			return intact, damaged
+		job.copied, job.damaged = job.copied.Union(batch.copied), job.damaged.Union(batch.damaged)
+		job.transferredBytes += batch.transferredBytes
+		remaining, firstFailure = remaining.Subtract(batch.files), cmp.Or(firstFailure, err)
+		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed {
+			return firstFailure
 		}
 	}
 }

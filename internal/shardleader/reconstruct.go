@@ -74,7 +74,7 @@ func (m *maintenance) startReconstruction(ctx context.Context, state *volumeStat
 	job.sourcePeerIDs = progress.sourcePeerIDs
 	read := &copyJob{volumeID: job.volumeID, files: job.files, sourcePeerIDs: job.sourcePeerIDs}
 	m.startTransfer(ctx, taskReconstruction, state, &progress.task, job, func(ctx context.Context) error {
-		if err := m.runCopyJob(ctx, read); err != nil {
+		if err := m.verifyAllBatches(ctx, read); err != nil {
 			m.Logger.Debug("files cannot be reconstructed", "error", err)
 		}
 		m.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: read.transferredBytes})
