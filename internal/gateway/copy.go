@@ -34,6 +34,8 @@ const (
 	backgroundPartTimeout = 5 * time.Minute
 )
 
+var errSourceOverloaded = errors.New("the source is overloaded")
+
 // copyJob is one CopyFiles request.
 type copyJob struct {
 	gateway *Gateway
@@ -54,6 +56,8 @@ type copyJob struct {
 	damaged     []uint64
 	digests     map[uint64][]byte
 	failure     error
+	// hasOtherFailure reports that a file failed with an error other than errSourceOverloaded.
+	hasOtherFailure bool
 	// sent has the generations of which every part may have reached the destination.
 	sent []uint64
 }
@@ -114,6 +118,8 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	answer.UnsentGenerations = []byte(job.listUnsentFiles())
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
+		answer.IsSourceOverloaded = !job.hasOtherFailure
+		answer.IsSourceServing = answer.IsSourceOverloaded && g.health.GetPeer(request.SourcePeerIds[0]).IsServing(time.Now())
 	}
 	return answer, nil
 }
@@ -135,6 +141,9 @@ func (j *copyJob) recordSent(file *wire.FileEntry) {
 func (j *copyJob) recordResult(file *wire.FileEntry, err error) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if err != nil && !errors.Is(err, errSourceOverloaded) {
+		j.hasOtherFailure = true
+	}
 	if j.request.DestinationPeerId == 0 && fetch.IsDamaged(err) {
 		j.damaged = append(j.damaged, file.GetGeneration())
 	}
@@ -346,5 +355,8 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 		}
 		return nil
 	})
+	if link.GetCode(err) == link.CodeOverloaded {
+		err = fmt.Errorf("%w: %w", errSourceOverloaded, err)
+	}
 	return sealed, err
 }

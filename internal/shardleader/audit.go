@@ -29,15 +29,22 @@ const (
 	distrustHeartbeats = 4
 	// readProbeTimeout leaves a sleeping disk the time to spin up.
 	readProbeTimeout = 20 * time.Second
+	// A peer may refuse audits as overloaded in maxOverloadCount intervals in a row without serving clients through the
+	// audits' gateway, because its load may come from another. Further refusals are failures.
+	maxOverloadCount = 60
+	overloadInterval = 30 * time.Second
 )
 
 var errReadUnanswered = errors.New("the peer answers pings, but not reads")
 
-// auditRecord is the state of a peer that recently failed an audit. Such a peer is audited at every sweep.
+// auditRecord is the state of a peer that recently failed or refused an audit. Such a peer is audited at every sweep.
 type auditRecord struct {
 	task                    taskSlot
 	score                   int
 	failingSince, scoreTime time.Time
+	// overloadCount counts consecutive overload refusals, at most one in overloadInterval. overloadTime is that of the last.
+	overloadCount int
+	overloadTime  time.Time
 	// restoreTrust is nil unless the peer is distrusted.
 	restoreTrust func()
 }
@@ -153,10 +160,28 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 		}
 		// A timeout of the job is no result: its reads wait behind clients' reads, so a busy peer would fail it.
 		hasPeerFailed := job.hasPeerFailed || errors.Is(err, errReadUnanswered)
+		if err != nil && job.isSourceOverloaded && !job.isSourceServing {
+			hasPeerFailed = m.recordOverload(peer) > maxOverloadCount || hasPeerFailed
+		} else if record := m.auditRecords[peer]; record != nil && (!job.copied.IsEmpty() || job.isSourceServing || duration >= readProbeTimeout) {
+			record.overloadCount = 0
+		}
 		if err == nil && !job.copied.IsEmpty() || err != nil && hasPeerFailed && peer.IsOnline() {
 			m.scoreAudit(peer, err == nil)
 		}
 	})
+}
+
+// recordOverload returns the peer's overloadCount after another refusal. The record starts follow-up audits.
+func (m *maintenance) recordOverload(peer *peerState) int {
+	record, now := m.auditRecords[peer], time.Now()
+	if record == nil {
+		record = &auditRecord{}
+		m.auditRecords[peer] = record
+	}
+	if record.scoreTime = now; now.Sub(record.overloadTime) >= overloadInterval {
+		record.overloadCount, record.overloadTime = record.overloadCount+1, now
+	}
+	return record.overloadCount
 }
 
 // probeRead asks a holder for up to maxLength bytes of a file, in the foreground. One byte overtakes all bulk data on a
@@ -189,7 +214,7 @@ func (m *maintenance) scoreAudit(peer *peerState, hasPassed bool) {
 		if hasPassed {
 			return
 		}
-		record = &auditRecord{failingSince: time.Now()}
+		record = &auditRecord{}
 		m.auditRecords[peer] = record
 	}
 	if record.scoreTime = time.Now(); hasPassed {
@@ -197,6 +222,9 @@ func (m *maintenance) scoreAudit(peer *peerState, hasPassed bool) {
 			m.forgetAudits(peer)
 		}
 		return
+	}
+	if record.score == 0 {
+		record.failingSince = time.Now()
 	}
 	record.score = min(record.score+1, distrustScore)
 	hasLasted := time.Since(record.failingSince) >= distrustHeartbeats*m.Settings.GetHeartbeatInterval()

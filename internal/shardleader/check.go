@@ -304,7 +304,7 @@ func (l *Leader) verifyAllBatches(ctx context.Context, job *copyJob) (firstFailu
 		job.copied, job.damaged = job.copied.Union(batch.copied), job.damaged.Union(batch.damaged)
 		job.transferredBytes += batch.transferredBytes
 		remaining, firstFailure = remaining.Subtract(batch.files), cmp.Or(firstFailure, err)
-		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed {
+		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed && !batch.isSourceOverloaded {
 			return firstFailure
 		}
 	}

@@ -53,6 +53,8 @@ type copyJob struct {
 	damaged seqset.Set
 	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
 	hasPeerFailed bool
+	// isSourceOverloaded and isSourceServing are from the last batch's wire.CopyFilesResponse.
+	isSourceOverloaded, isSourceServing bool
 	// isDestinationFull reports that the destination refused a file for lack of space, which ends the job.
 	isDestinationFull bool
 }
@@ -164,6 +166,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
 	})
+	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
 		l.maintenance.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
 	}
@@ -179,7 +182,9 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	job.copied, job.damaged = job.copied.Union(copied), job.damaged.Union(damaged).Subtract(copied)
 	if copied.Count() < int64(len(files)) {
-		job.hasPeerFailed, job.isDestinationFull = true, response.IsDestinationFull
+		// Like a timeout, an overload shows nothing about a peer or its copies, until audits have found that it lasts.
+		isBusy := job.isSourceOverloaded && (job.isSourceServing || !l.Roster.GetPeer(job.sourcePeerIDs[0]).Distrusted)
+		job.hasPeerFailed, job.isDestinationFull = job.hasPeerFailed || !isBusy, response.IsDestinationFull
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
 	return nil

@@ -512,6 +512,10 @@ type CopyFilesResponse struct {
 	// With a destination, a seqset.Set of the generations of which some part was never sent, so that this request cannot
 	// have stored them. Releases 1 and 2 return none.
 	UnsentGenerations []byte `protobuf:"bytes,51,opt,name=unsent_generations,json=unsentGenerations,proto3" json:"unsent_generations,omitempty"`
+	// Some files failed, and each because a source refused a read as overloaded. Releases 1 and 2 return false.
+	IsSourceOverloaded bool `protobuf:"varint,52,opt,name=is_source_overloaded,json=isSourceOverloaded,proto3" json:"is_source_overloaded,omitempty"`
+	// With is_source_overloaded: the first source has recently returned authentic bytes for a client of this gateway.
+	IsSourceServing bool `protobuf:"varint,53,opt,name=is_source_serving,json=isSourceServing,proto3" json:"is_source_serving,omitempty"`
 	// By generation. Release 1 returns none.
 	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -588,6 +592,20 @@ func (x *CopyFilesResponse) GetUnsentGenerations() []byte {
 		return x.UnsentGenerations
 	}
 	return nil
+}
+
+func (x *CopyFilesResponse) GetIsSourceOverloaded() bool {
+	if x != nil {
+		return x.IsSourceOverloaded
+	}
+	return false
+}
+
+func (x *CopyFilesResponse) GetIsSourceServing() bool {
+	if x != nil {
+		return x.IsSourceServing
+	}
+	return false
 }
 
 func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
@@ -929,14 +947,16 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
 	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
 	"\tis_urgent\x18* \x01(\bR\bisUrgent\x12:\n" +
-	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\"\x8d\x03\n" +
+	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\"\xeb\x03\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12.\n" +
 	"\x13is_destination_full\x18\x04 \x01(\bR\x11isDestinationFull\x12/\n" +
 	"\x13damaged_generations\x182 \x01(\fR\x12damagedGenerations\x12-\n" +
-	"\x12unsent_generations\x183 \x01(\fR\x11unsentGenerations\x12D\n" +
+	"\x12unsent_generations\x183 \x01(\fR\x11unsentGenerations\x120\n" +
+	"\x14is_source_overloaded\x184 \x01(\bR\x12isSourceOverloaded\x12*\n" +
+	"\x11is_source_serving\x185 \x01(\bR\x0fisSourceServing\x12D\n" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

@@ -275,6 +275,7 @@ func (t *transfer) acceptPayload(now time.Time, r *request) (err error) {
 			continue
 		}
 		chunk.isDone, r.holder.failureCount, t.hasBegun, t.progressAt = true, 0, true, now
+		r.holder.peer.RecordServedChunk(now)
 		t.missingCount--
 		t.Sink.FinishChunk(index)
 	}

@@ -129,5 +129,6 @@ type Peer struct {
 	reads                                readState
 	writes                               writeState
 	answeredAt, probedAt, penalizedUntil time.Time
+	servedAt                             time.Time
 	isProbing                            bool
 }
