@@ -1,6 +1,6 @@
 # A tombstone erased the record of a copy that was acknowledged after its delete
 
-**Found by** a model that read the code for [a related fix](bug-tombstone-leaves-unconfirmed-record.md). It was shown in a catalog test, not on a cluster.
+**Found by** a model that read the code for [a related fix](bug-tombstone-leaves-unconfirmed-record.md). A model tester found it independently, with real processes: the file answered 404 while a holder with an intact copy was online.
 
 **Cause.** One run recorded an unconfirmed copy with its mark. A later run compared the tombstone only with the online peers' marks, so the file could answer 404.
 

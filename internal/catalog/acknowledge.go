@@ -72,6 +72,18 @@ func (t *shardTransaction) getListedAcknowledgement(command *wire.RecoverVolumeR
 	return min(command.Marks[generation].GetAcknowledged(), t.meta.GenerationBase)
 }
 
+// getKnownAcknowledgement returns the latest acknowledgement of an unknown generation that command lists, or that an
+// earlier run of recover recorded from peers that may be offline now.
+func (t *shardTransaction) getKnownAcknowledgement(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) uint64 {
+	acknowledgement := t.getListedAcknowledgement(command, entry.Generation)
+	for _, record := range t.readUnconfirmedGenerations(entry.FileId) {
+		if record.VolumeId == command.VolumeId {
+			acknowledgement = max(acknowledgement, t.getListedAcknowledgement(record, entry.Generation))
+		}
+	}
+	return acknowledgement
+}
+
 // adoptMarks records the acknowledgements of lost histories, so that they hold while their peers are offline.
 func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolumeRequest) {
 	inherited := volume.Inherited.Intersect(volume.Live)
@@ -88,11 +100,10 @@ func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolum
 	}
 }
 
-// isAcknowledgedAfterUpload reports whether an earlier generation has a mark from after the upload of file's generation,
-// and no later delete. File's generation may then be deleted, so only a merge, which verifies its copies, lets it stay.
-func (t *shardTransaction) isAcknowledgedAfterUpload(command *wire.RecoverVolumeRequest, earlierGeneration uint64, file *catalogpb.FileRecord) bool {
-	listed := t.getListedAcknowledgement(command, earlierGeneration)
-	return file.Generation <= listed && command.Marks[earlierGeneration].GetDeleted() < listed
+// isAcknowledgedAfterUpload reports whether an earlier generation's acknowledgement followed the upload of file's generation,
+// and marks has no later delete. File's generation may then be deleted, so only a merge, which verifies its copies, lets it stay.
+func isAcknowledgedAfterUpload(acknowledgement uint64, marks *wire.MarkSummary, file *catalogpb.FileRecord) bool {
+	return file.Generation <= acknowledgement && marks.GetDeleted() < acknowledgement
 }
 
 // mayBeAcknowledgedAfterDelete reports whether the peers' marks fail to show that a delete followed a file's last

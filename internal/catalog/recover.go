@@ -101,13 +101,15 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 
 func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, command *wire.RecoverVolumeRequest, outcome *wire.RecoverVolumeResponse) {
 	file := t.readFile(entry.FileId)
-	isSameVolume := file.VolumeId == volume.ID
+	isSameVolume, acknowledgement := file.VolumeId == volume.ID, t.getKnownAcknowledgement(command, entry)
 	switch {
-	case t.isDeletedByClient(entry),
-		isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
-			countHolders(volume, file.Generation) >= wire.MinWitnesses && !t.isAcknowledgedAfterUpload(command, entry.Generation, file):
-		// A client deleted the content after the rollback, or a later generation replaced this one.
+	case t.isDeletedByClient(entry):
 		t.recordGeneration(volume, entry, t.getFinalAcknowledgement())
+		return
+	case isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
+		countHolders(volume, file.Generation) >= wire.MinWitnesses && !isAcknowledgedAfterUpload(acknowledgement, command.Marks[entry.Generation], file):
+		// A later generation replaces this one. A tombstone can still delete that, so an offline peer's later mark must reopen this one.
+		t.recordGeneration(volume, entry, acknowledgement)
 		return
 	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
@@ -125,7 +127,7 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		return
 	}
 	t.transferRecoveredSlots(volume, entry.Generation, file, command)
-	file = &catalogpb.FileRecord{Acknowledgement: t.getListedAcknowledgement(command, entry.Generation)}
+	file = &catalogpb.FileRecord{Acknowledgement: acknowledgement}
 	t.commitFoundFile(volume, entry, file)
 	t.addPendingMark(file)
 	t.recordRecoveredHash(entry, command.Sha256[entry.Generation])
