@@ -108,8 +108,8 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 	return local
 }
 
-// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two paths at one depth. A file and a
-// directory, or paths in different directories, can also be a source and a local mirror, unless bucket does not exist.
+// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two paths at one depth. Paths in
+// different directories, or a file and the directory named bucket, can also be a source and a local mirror if bucket exists.
 func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) bool {
 	firstInfo, firstErr := os.Stat(first)
 	secondInfo, secondErr := os.Stat(second)
@@ -118,7 +118,8 @@ func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucke
 	}
 	first, second = filepath.Clean(first), filepath.Clean(second)
 	separator := string(filepath.Separator)
-	return filepath.Dir(first) == filepath.Dir(second) && firstInfo.IsDir() == secondInfo.IsDir() ||
+	isFileBesideMirror := !firstInfo.IsDir() && secondInfo.IsDir() && second == bucket
+	return filepath.Dir(first) == filepath.Dir(second) && !isFileBesideMirror ||
 		strings.Count(first, separator) == strings.Count(second, separator) && errors.Is(r.checkBucket(ctx, bucket), client.ErrNotFound)
 }
 

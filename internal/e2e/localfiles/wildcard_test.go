@@ -28,11 +28,23 @@ func TestPutRefusesWildcardAcrossDirectories(t *testing.T) {
 
 func TestPutRefusesWildcardOfDirectoryAndFile(t *testing.T) {
 	c := startCluster(t)
-	c.writeFile("scans/1998/cover.tif", "cover")
-	c.writeFile("scans/notes.txt", "notes")
-	command := c.NewCommand("put", "scans/1998", "scans/notes.txt")
-	command.Dir = c.directory
-	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(cliutil.ExitUsage) {
-		t.Errorf("the put returned %v: %s; expected exit code %d", err, output, cliutil.ExitUsage)
+	for _, path := range []string{"scans/1998/cover.tif", "scans/notes.txt", "scans/slides/first.tif", "letter.txt"} {
+		c.writeFile(path, path)
+	}
+	for _, test := range []struct {
+		source, destination string
+		expected            cliutil.ExitCode
+	}{
+		{"letter.txt", "scans", cliutil.ExitUsage},
+		{"letter.txt", "s3://scans", cliutil.ExitSuccess},
+		{"letter.txt", "scans", cliutil.ExitSuccess},
+		{"scans/1998", "scans/notes.txt", cliutil.ExitUsage},
+		{"scans/notes.txt", "scans/slides", cliutil.ExitUsage},
+	} {
+		command := c.NewCommand("put", test.source, test.destination)
+		command.Dir = c.directory
+		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(test.expected) {
+			t.Errorf("the put of %s to %s returned %v: %s; expected exit code %d", test.source, test.destination, err, output, test.expected)
+		}
 	}
 }
