@@ -6,6 +6,8 @@
 
 **Fix, for files that were not sent.** A gateway answers `CopyFiles` with `unsent_generations`, the files of which it did not send every part. The leader remembers the slots that it reserved for a transfer, until it makes the holder an upload's target or a batch ends without that report. Such a slot causes no eviction of a readable copy. It stays taken, so no further write is permitted.
 
+**Fix, for writes without a route.** A part is also unsent if every attempt of its call found no connection to the relay, or got the relay's answer that it has no link to the peer. Relays of earlier releases give the same answer. After such a failure the request starts no further append, and lets those in progress end, because a cancelled one counts as sent.
+
 **Open, with no possible fix, once the last part was sent.** Two histories give every server the same messages:
 
 | The destination stops | Copies after the return | An eviction | No eviction |
@@ -19,6 +21,6 @@ Only the offline disk differs, so any rule is wrong in one row. The leader evict
 
 - The slot is older than the transfer, as after a lost copy or a missed upload. An earlier write may be in flight.
 - The leader has changed, or the gateway's answer was lost, or the gateway is of an earlier release.
-- The gateway attempted the write, but had no route to the peer. It does not distinguish that from a lost answer. This affects up to 32 files of each request.
+- The write was cancelled while it looked for a route, as after the loss of another write's answer.
 
-**Tests.** `TestSlotOfUnsentFileCausesNoRemoval` and `TestCopyReportsOnlyIncompleteFilesAsUnsent` show the fix. `TestSlotOfUnsentFileCountsAfterUnconfirmedRetry` and `TestSlotOfUnsentFileCountsAfterUnconfirmedUpload` guard the limit. The table's rows are `TestSlotOfInterruptedRepairCausesNoRemoval`, expected to fail, and `TestSlotOfUnconfirmedRepairCountsTowardLimit`.
+**Tests.** `TestSlotOfUnsentFileCausesNoRemoval`, `TestCopyReportsOnlyIncompleteFilesAsUnsent`, `TestCallWithoutRouteIsUnsent` and `TestCopyWithoutRouteReportsFilesAsUnsent` show the fixes. `TestCallThatReachedPeerIsNotUnsent`, `TestSlotOfUnsentFileCountsAfterUnconfirmedRetry` and `TestSlotOfUnsentFileCountsAfterUnconfirmedUpload` guard the limit. The table's rows are `TestSlotOfInterruptedRepairCausesNoRemoval`, expected to fail, and `TestSlotOfUnconfirmedRepairCountsTowardLimit`.

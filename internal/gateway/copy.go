@@ -21,6 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
@@ -30,6 +31,8 @@ const (
 	copyFileWindow = 32
 	// copyWindowBytes bounds what one request queues on its source's uplink.
 	copyWindowBytes = 4 * wire.PartSize
+	// maxCopyAppendCount is the most appends that one request has in progress.
+	maxCopyAppendCount = copyFileWindow * partWindow
 	// backgroundPartTimeout is long because background traffic waits for all foreground traffic.
 	backgroundPartTimeout = 5 * time.Minute
 )
@@ -50,6 +53,8 @@ type copyJob struct {
 	readingPartCount atomic.Int32
 	// sourceFailures holds, by source index, the error of a source that is unreachable.
 	sourceFailures []atomic.Pointer[error]
+	// appends has one unit acquired for each append in progress.
+	appends *semaphore.Weighted
 
 	mutex       sync.Mutex
 	generations []uint64
@@ -82,7 +87,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	defer context.AfterFunc(g.ctx, cancel)()
 	job := &copyJob{
 		gateway: g, shard: volumeShard, request: request, abort: cancel, digests: map[uint64][]byte{},
-		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)),
+		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)), appends: semaphore.NewWeighted(maxCopyAppendCount),
 	}
 	if request.DestinationPeerId != 0 {
 		g.copyDestinations.Store(job, request.DestinationPeerId)
@@ -233,8 +238,8 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err != nil || writer == nil {
 			return err
 		}
-		if sentPartCount.Add(1) == countParts(size) {
-			j.recordSent(file)
+		if err := j.appends.Acquire(ctx, 1); err != nil {
+			return err
 		}
 		part, finishTransfer := newSealedPart(sealed), writer.peer.DestinationPace.BeginTransfer()
 		if err = writer.appendPart(ctx, index, part); err == nil {
@@ -243,10 +248,19 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		} else {
 			finishTransfer(0)
 		}
+		j.appends.Release(1)
+		isUnsent := presence.IsUnsent(err)
+		if !isUnsent && sentPartCount.Add(1) == countParts(size) {
+			j.recordSent(file)
+		}
 		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
 			// The other files would use the source's uplink for nothing.
 			j.isDestinationFull.CompareAndSwap(false, code == link.CodeFull)
 			j.recordResult(file, err)
+			// A cancelled append counts as sent, so those in progress first get their own results.
+			if isUnsent && j.appends.Acquire(ctx, maxCopyAppendCount) == nil {
+				defer j.appends.Release(maxCopyAppendCount)
+			}
 			j.abort()
 		}
 		return err
@@ -263,6 +277,9 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		defer j.mutex.Unlock()
 		j.digests[file.Generation] = digest.Sum(nil)
 		return nil
+	}
+	if writer != nil && file.SealedSize > copyWindowBytes {
+		transferPart = j.addSourceRetries(transferPart)
 	}
 	if err := transferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
 		return err
@@ -283,10 +300,11 @@ func (j *copyJob) getFirstSource() uint64 {
 // combines single chunks.
 func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, chunks crypt.ChunkRange) ([]byte, error) {
 	var failure error
+	var unreachableIndexes []int
 	corruptCount := 0
 	for sourceIndex, peerID := range j.request.SourcePeerIds {
 		if known := j.sourceFailures[sourceIndex].Load(); known != nil {
-			failure = cmp.Or(failure, *known)
+			failure, unreachableIndexes = cmp.Or(failure, *known), append(unreachableIndexes, sourceIndex)
 			continue
 		}
 		sealed, err := j.readFromSource(ctx, cipher, file, peerID, chunks)
@@ -302,13 +320,14 @@ func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file
 		switch link.GetCode(err) {
 		case link.CodeUnavailable:
 			j.sourceFailures[sourceIndex].Store(&err)
+			unreachableIndexes = append(unreachableIndexes, sourceIndex)
 		case link.CodeCorrupt:
 			corruptCount++
 		default:
 		}
 	}
 	if corruptCount < 2 || chunks.CountChunks() == 1 {
-		return nil, failure
+		return nil, &sourceReadError{failure, unreachableIndexes}
 	}
 	return readEachChunk(chunks, func(chunk crypt.ChunkRange) ([]byte, error) { return j.readChunks(ctx, cipher, file, chunk) })
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/presence"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -48,6 +51,31 @@ func TestCopyToStoppedPeerSendsOneWindowOfFiles(t *testing.T) {
 		response, err := g.copyFiles(t.Context(), request)
 		if count := seqset.Set(response.GetUnsentGenerations()).Count(); err != nil || count < 200-copyFileWindow {
 			t.Errorf("%d of 200 files are unsent, with error %v; expected all but %d", count, err, copyFileWindow)
+		}
+	})
+}
+
+func TestCopyWithoutRouteReportsFilesAsUnsent(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2}
+		for seed := range uint64(83) {
+			request.Files = append(request.Files, c.addFile(seed, 100, 1).entry)
+		}
+		// It ends last, because a lost answer cancels the appends in progress, which then count as sent.
+		const unconfirmedGeneration = copyFileWindow
+		emptyView := presence.NewView(nil, nil)
+		defer emptyView.Close()
+		c.peers[1].mux = link.NewMux()
+		wire.Append.Handle(c.peers[1].mux, func(ctx context.Context, request *wire.AppendRequest) (*wire.AppendResponse, error) {
+			if !syncutil.Sleep(ctx, time.Duration(request.File.Generation)*time.Millisecond) || request.File.Generation == unconfirmedGeneration {
+				return nil, link.Errorf(link.CodeUnavailable, "the answer was lost")
+			}
+			return wire.Append.Call(ctx, emptyView.Route(2), request)
+		})
+		response, err := g.copyFiles(t.Context(), request)
+		expected := wire.ListGenerations(request.Files).Subtract(seqset.Of(unconfirmedGeneration))
+		if actual := seqset.Set(response.GetUnsentGenerations()); err != nil || actual != expected {
+			t.Errorf("unsent_generations is %v, with error %v; expected all but %d", slices.Collect(actual.All()), err, unconfirmedGeneration)
 		}
 	})
 }

@@ -69,8 +69,7 @@ func (h *Hub) getPeerConn(peerID uint64) *peerConn {
 func (h *Hub) forwardRequest(ctx context.Context, request link.Request) (link.Response, error) {
 	s := h.getSession(request.Target)
 	if s == nil {
-		return link.Response{}, link.Errorf(link.CodeUnavailable,
-			"peer %016x has no link to gateway %s", request.Target, h.config.AdvertiseAddress)
+		return link.Response{}, presence.NewNoSessionError(request.Target, h.config.AdvertiseAddress)
 	}
 	response, err := s.Call(ctx, request)
 	h.metrics.relayedBytes.Add(float64(len(request.Payload) + len(response.Payload)))

@@ -102,6 +102,17 @@ func IsTransportError(err error) bool {
 	return ok && linkError.isTransport
 }
 
+// noConnectionError ends a call on a Pool before it has a connection.
+type noConnectionError struct{ error }
+
+func (e noConnectionError) Unwrap() error { return e.error }
+
+// IsNoConnectionError reports whether one call on a Pool obtained no connection, and so sent nothing.
+func IsNoConnectionError(err error) bool {
+	_, ok := errors.AsType[noConnectionError](err)
+	return ok
+}
+
 func newTransportError(format string, args ...any) *Error {
 	cause := fmt.Errorf(format, args...)
 	return &Error{Code: CodeUnavailable, Message: cause.Error(), cause: cause, isTransport: true}

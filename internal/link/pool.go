@@ -96,7 +96,7 @@ func (e *endpoint) Call(ctx context.Context, request Request) (Response, error) 
 	if conn == nil || conn.Err() != nil {
 		var err error
 		if conn, err = e.waitForConn(ctx, request.Interrupt); err != nil {
-			return Response{}, err
+			return Response{}, noConnectionError{err}
 		}
 	}
 	return conn.Call(ctx, request)

@@ -64,8 +64,14 @@ func newNoLinkError(peerID uint64) error {
 type peerCaller struct {
 	view   *View
 	peerID uint64
-	// interruptionCount belongs to one call, which has its own copy of the peerCaller.
+}
+
+// peerCall is the state of one call.
+type peerCall struct {
+	peerCaller
 	interruptionCount int
+	// mayBeSent is set by any attempt that can have reached the peer.
+	mayBeSent bool
 }
 
 func (c peerCaller) Call(ctx context.Context, request link.Request) (link.Response, error) {
@@ -73,15 +79,19 @@ func (c peerCaller) Call(ctx context.Context, request link.Request) (link.Respon
 		return link.Response{}, link.Errorf(link.CodeInvalid, "peer ID is 0; expected a nonzero ID")
 	}
 	request.Target = c.peerID
-	for ; ; c.interruptionCount++ {
-		response, err := c.tryRoutes(ctx, request)
-		if !errors.Is(err, link.ErrInterrupted) || c.interruptionCount == maxInterruptions {
+	call := peerCall{peerCaller: c}
+	for ; ; call.interruptionCount++ {
+		response, err := call.tryRoutes(ctx, request)
+		if !errors.Is(err, link.ErrInterrupted) || call.interruptionCount == maxInterruptions {
+			if err != nil && !call.mayBeSent {
+				err = unsentError{err}
+			}
 			return response, err
 		}
 	}
 }
 
-func (c peerCaller) tryRoutes(ctx context.Context, request link.Request) (link.Response, error) {
+func (c *peerCall) tryRoutes(ctx context.Context, request link.Request) (link.Response, error) {
 	direct, isOverdue := c.view.getDirectRoute(c.peerID)
 	switch {
 	case direct == nil:
@@ -102,7 +112,7 @@ func (c peerCaller) tryRoutes(ctx context.Context, request link.Request) (link.R
 	return c.tryRelayedRoutes(ctx, request)
 }
 
-func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) (link.Response, error) {
+func (c *peerCall) tryRelayedRoutes(ctx context.Context, request link.Request) (link.Response, error) {
 	var routeBuffer, deferredBuffer [4]*RouteMonitor
 	routes, linkedCount := c.view.appendRelayedRoutes(routeBuffer[:0], c.peerID)
 	deferred := deferredBuffer[:0]
@@ -140,12 +150,13 @@ func (c peerCaller) tryRelayedRoutes(ctx context.Context, request link.Request) 
 	return link.Response{}, lastError
 }
 
-func (c peerCaller) callRoute(ctx context.Context, route *RouteMonitor, request link.Request) (link.Response, error) {
+func (c *peerCall) callRoute(ctx context.Context, route *RouteMonitor, request link.Request) (link.Response, error) {
 	if interrupt := route.beginCall(); c.interruptionCount < maxInterruptions {
 		request.Interrupt = interrupt
 	}
 	response, err := route.caller.Call(ctx, request)
 	route.endCall(err)
+	c.mayBeSent = c.mayBeSent || !route.isAttemptUnsent(err)
 	return response, err
 }
 

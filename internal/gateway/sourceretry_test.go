@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func TestLargeCopyContinuesAfterSourcesReconnect(t *testing.T) {
+	for name, sourceIDs := range map[string][]uint64{"one source": {1}, "two sources": {1, 2}, "first source lacks the file": {4, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				file := c.addFile(1, 24*partBytes, 1, 2)
+				c.peers[0].uplink.Store(wire.PartSize / 2)
+				c.peers[1].uplink.Store(wire.PartSize / 2)
+				ctx, cancel := context.WithCancel(t.Context())
+				var faults sync.WaitGroup
+				faults.Go(func() {
+					for step := 0; syncutil.Sleep(ctx, 10*time.Second); step++ {
+						c.peers[step%2].isStopped.Store(true)
+						time.Sleep(5 * time.Second)
+						c.peers[step%2].isStopped.Store(false)
+					}
+				})
+				response, err := g.copyFiles(ctx, &wire.CopyFilesRequest{
+					VolumeId: mockVolumeID, SourcePeerIds: sourceIDs, DestinationPeerId: 3, Files: []*wire.FileEntry{file.entry},
+				})
+				cancel()
+				faults.Wait()
+				if err != nil || response.TransferredBytes != file.entry.SealedSize || !bytes.Equal(c.peers[2].getCopy(file.id), c.peers[0].getCopy(file.id)) {
+					t.Errorf("the copy returned %v, %v; expected a complete copy from %d bytes", response, err, file.entry.SealedSize)
+				}
+			})
+		})
+	}
+}
+
+func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
+	for name, test := range map[string]struct {
+		partCount         int
+		destinationID     uint64
+		stopTime, maxWait time.Duration
+	}{
+		"long transfer":     {40, 2, 100 * time.Second, maxSourceWait},
+		"short transfer":    {12, 2, 10 * time.Second, 20 * time.Second},
+		"no delivered part": {12, 2, 0, 0},
+		"verification":      {20, 0, 30 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				// The mock finishes the reads that began before it stopped.
+				const drainTime = 10 * time.Second
+				file := c.addFile(1, test.partCount*partBytes, 1)
+				c.peers[0].uplink.Store(wire.PartSize / 3)
+				c.peers[0].isStopped.Store(test.stopTime == 0)
+				var job sync.WaitGroup
+				defer job.Wait()
+				job.Go(func() {
+					start, limit := time.Now(), test.stopTime+drainTime+test.maxWait
+					response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+						VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: test.destinationID,
+						Files: []*wire.FileEntry{file.entry}, AbandonsSlowDestination: test.destinationID != 0,
+					})
+					if err != nil || response.Failure == "" || response.IsDestinationFull || time.Since(start) > limit {
+						t.Errorf("the copy returned %v, %v after %v; expected the source's failure within %v", response, err, time.Since(start), limit)
+					}
+				})
+				time.Sleep(test.stopTime)
+				c.peers[0].isStopped.Store(true)
+				time.Sleep(drainTime)
+				if !g.copyBuffers.TryAcquire(copyBufferBytes) {
+					t.Fatal("a part that waits for its source holds a buffer")
+				}
+				g.copyBuffers.Release(copyBufferBytes)
+			})
+		})
+	}
+}
