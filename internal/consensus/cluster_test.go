@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/consensus/consensuspb"
@@ -100,6 +101,8 @@ type testNode struct {
 	isIsolated, isPaused atomic.Bool
 	// dropsSurveyAnswers loses the node's answers, after the surveys have taken effect.
 	dropsSurveyAnswers atomic.Bool
+	// dropsAppends loses the appends to the node, which then follows a leader without catching up.
+	dropsAppends atomic.Bool
 	// snapshotGate is held to block snapshot chunks after the first.
 	snapshotGate  sync.RWMutex
 	snapshotCount atomic.Int32
@@ -171,6 +174,9 @@ func (n *testNode) Call(ctx context.Context, request link.Request) (link.Respons
 		if err := proto.Unmarshal(request.Header, delivery); err != nil {
 			return link.Response{}, err
 		}
+		if n.dropsAppends.Load() && slices.ContainsFunc(delivery.Envelopes, isAppendEnvelope) {
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "node %s drops appends", n.address)
+		}
 		sender = delivery.Sender
 	case snapshotMethod.ID:
 		chunk := &consensuspb.SnapshotChunk{}
@@ -194,6 +200,11 @@ func (n *testNode) Call(ctx context.Context, request link.Request) (link.Respons
 		return link.Response{}, link.Errorf(link.CodeUnavailable, "the answer of node %s is lost", n.address)
 	}
 	return response, err
+}
+
+func isAppendEnvelope(envelope *consensuspb.Envelope) bool {
+	message := &raftpb.Message{}
+	return proto.Unmarshal(envelope.Message, message) == nil && message.GetType() == raftpb.MsgApp
 }
 
 func (n *testNode) openHost() error {

@@ -188,6 +188,42 @@ func testEmptyVoterOfTwo(t *testing.T) {
 	c.verifyReplicas(c.nodes...)
 }
 
+func TestRecoveringVoterVotesAfterItsLeaderStepsDown(t *testing.T) {
+	runConcurrently(t, map[string]func(*testing.T){
+		"EmptyDisk": func(t *testing.T) {
+			c := startTestCluster(t, 2, 2)
+			testStepDownDuringRecovery(t, c.nodes[0], c.nodes[1], makeEmptyDisk(c.nodes[1]))
+		},
+		"DiskOfLearner": func(t *testing.T) {
+			c := startTestCluster(t, 2, 1)
+			c.changeMembers(c.nodes[:1], c.nodes[1:])
+			testStepDownDuringRecovery(t, c.nodes[0], c.nodes[1], c.nodes[1].copyDisk())
+		},
+		"DiskOfSoleVoter": func(t *testing.T) {
+			c := startTestCluster(t, 2, 1)
+			c.changeMembers(c.nodes[:1], c.nodes[1:])
+			c.commitCommands(1) // Syncs the applied membership, which names the learner.
+			testStepDownDuringRecovery(t, c.nodes[1], c.nodes[0], c.nodes[0].copyDisk())
+		},
+	})
+}
+
+// testStepDownDuringRecovery restarts follower on disk, and makes leader lose its quorum before follower has caught up.
+func testStepDownDuringRecovery(t *testing.T, leader, follower *testNode, disk vfs.FS) {
+	c := leader.cluster
+	c.changeMembers([]*testNode{leader, follower}, nil)
+	stopNodes(follower)
+	follower.filesystem = disk
+	follower.dropsAppends.Store(true)
+	startNodes(follower)
+	testutil.WaitUntil(t, "the follower has a leader", func() bool { return follower.getStatus().Leader == leader.address })
+	follower.isIsolated.Store(true)
+	testutil.WaitUntil(t, "the leader steps down", func() bool { return leader.getStatus().Leader == "" })
+	follower.dropsAppends.Store(false)
+	follower.isIsolated.Store(false)
+	c.verifyReplicas(c.nodes...)
+}
+
 func testFiveVotersWithLeaderDown(t *testing.T) {
 	c := startTestCluster(t, 5, 5)
 	leader := c.waitForLeader()

@@ -172,6 +172,9 @@ func (r *replica) handleTick() {
 	// A sole voter needs no message to win an election, so only withholding ticks keeps it from leading.
 	if r.recovery.isComplete || r.recovery.isSurveyed && len(r.log.membership.GetVoters()) > 1 {
 		r.node.Tick()
+	} else if r.recovery.isSurveyed {
+		// Raft ignores vote requests until electionTicks after the leader's last message, so its clock must still advance.
+		r.node.TickQuiesced()
 	}
 	r.startSurveyIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
