@@ -1,0 +1,30 @@
+# Two tests failed in their set-up on an overloaded machine
+
+**Found by** test runs, once each. A paused process reproduces each message, and both results are then as documented. The original runs recorded no pause, so the causes are not proven. Neither the product nor the tests were changed.
+
+## An upload was refused with no accepting peer online
+
+`TestReadFromOnlyHolderSurvivesAnyStalledConnection` got 503 before its first fault, at a load average of about 250.
+
+Every link to its gateways passes through a proxy in the test process. If that process does not run for 3 s, the coordinator closes its three connections as silent, and every peer is unknown until a watch succeeds again. No server logs that. An upload in that interval is refused, and the test's client makes one attempt.
+
+| `SIGSTOP` of the test process | Result |
+| --- | --- |
+| 4 s, before an upload | The same message in 3 of 3 runs |
+| 4 to 7 s, during an upload | Another 503 in 5 of 5 runs, with no warning in the logs |
+| 1 s | The one run passed |
+
+Ruled out by reading the code and the logs:
+
+- An early return of `localcluster.Start`. It waits for the lowest counts of all shards, which come from the table that placement reads.
+- A replaced roster or a paused coordinator's `skipPause`. Both read every peer again before the table can be used.
+- Peers marked as slow. The leader would have logged a warning.
+- An old health report from the loading of an index. New peers have no packs to load.
+
+Not ruled out: less than 2 GB free on the disk that the peers share, or a stall of that disk for 10 s. The peers' logs were not kept.
+
+## A file had seven of eight copies
+
+`TestAcknowledgementOutlastsCompletionOfLaterGeneration` kills three of eight holders, deletes the file, uploads it again, and expects a copy on each of the five running peers. One was missing after 60 s.
+
+Pausing one of the five from 5 s before that upload until 1 s after it gave the same failure. Pauses that began 0 s and 1 s before it passed. Each ran once. With the test's heartbeat interval of 1 s, that peer is offline at the upload. The file has four reachable copies, which is above `floor`, so no repair adds a fifth.
