@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -258,4 +260,22 @@ func TestCommitOfSilentClientKeepsLaterDeleteByHash(t *testing.T) {
 			t.Errorf("commit %d has isRefused %t and Changed %t", index, isRefused, result.Changed)
 		}
 	}
+}
+
+func TestCommitAfterHoursOfSilenceKeepsLaterDelete(t *testing.T) {
+	const deletedMs = 1000
+	s, fileID := openFencedShard(t), makeFileID(1)
+	requireSuccess(t, s.execute(&catalogpb.RemoveReference{FileId: fileID, RequestKey: []byte("delete"), OperationMs: deletedMs}).Err)
+	s.passPeriods(3)
+	file := s.execute(&catalogpb.BeginUpload{FileId: fileID, SealedSize: 100, VolumeId: 1, PeerIds: []uint64{1, 2, 3}}).File
+	result := s.execute(&catalogpb.CommitUpload{
+		FileId: fileID, VolumeId: file.VolumeId, Generation: file.Generation, SyncedPlacements: []uint32{1, 2, 3},
+		RequestKey: []byte("upload"), SilentSinceMs: deletedMs - 1,
+	})
+	requireSuccess(t, result.Err)
+	var symptom error
+	if result.Changed {
+		symptom = errors.New("the commit stored the deleted file again")
+	}
+	testutil.ExpectFailure(t, "a shard forgets a delete after one to two hours", symptom)
 }

@@ -3,11 +3,13 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -80,4 +82,26 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLargeCopyContinuesAfterLongAbsenceOfSource(t *testing.T) {
+	var symptom error
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 24*partBytes, 1)
+		c.peers[0].uplink.Store(wire.PartSize / 2)
+		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, Files: []*wire.FileEntry{file.entry}}
+		time.AfterFunc(24*time.Second, func() { c.peers[0].isStopped.Store(true) })
+		if first, err := g.copyFiles(t.Context(), request); err != nil || first.Failure == "" || first.TransferredBytes == 0 {
+			t.Fatalf("the first copy returned %v, %v; expected a failure after some parts", first, err)
+		}
+		c.peers[0].isStopped.Store(false)
+		second, err := g.copyFiles(t.Context(), request)
+		if err != nil || second.Failure != "" {
+			t.Fatalf("the second copy returned %v, %v; expected success", second, err)
+		}
+		if second.TransferredBytes >= file.entry.SealedSize {
+			symptom = fmt.Errorf("the second copy transferred all %d bytes", second.TransferredBytes)
+		}
+	})
+	testutil.ExpectFailure(t, "an interrupted copy restarts its file", symptom)
 }

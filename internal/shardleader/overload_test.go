@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
 	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -121,4 +122,16 @@ func TestOverloadedPeerHasItsCopyRecheckedAfterwards(t *testing.T) {
 		isOverloaded.Store(false)
 		s.waitForCondition("the copy is on record", 3*time.Minute, func() bool { return slices.Contains(s.listRecordedCopies(file), overloadedPeerID) })
 	})
+}
+
+// The auditing gateway sees no chunk of a peer whose clients all use other gateways.
+func TestOverloadedPeerThatServesOtherGatewaysStaysTrusted(t *testing.T) {
+	var symptom error
+	runOverloadSimulation(t, false, func(s *simulation, _ *simulatedFile, isOverloaded *atomic.Bool) {
+		isOverloaded.Store(true)
+		if time.Sleep(45 * time.Minute); s.isOverloadedPeerDistrusted() {
+			symptom = errors.New("the peer is distrusted")
+		}
+	})
+	testutil.ExpectFailure(t, "a long overload through other gateways fails audits", symptom)
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -65,14 +66,28 @@ func TestReducedSearchAgreesWithUnreducedSearch(t *testing.T) {
 }
 
 // A history without a linearization is the worst case, because the search must visit every state.
+// checkWithBoundedWork limits the search's allocations, which grow with its steps and, unlike its duration, not with the machine's load.
+func checkWithBoundedWork(t *testing.T, history []access) porcupine.CheckResult {
+	t.Helper()
+	const maxAllocationCount = 10_000_000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	result := checkLinearizability(history, 10*time.Minute)
+	runtime.ReadMemStats(&after)
+	if count := after.Mallocs - before.Mallocs; count > maxAllocationCount {
+		t.Errorf("the search made %d allocations; expected at most %d", count, maxAllocationCount)
+	}
+	return result
+}
+
 func TestStaleReadAfterManyConcurrentAccessesIsDecided(t *testing.T) {
 	for seed := range uint64(10) {
 		history := generateHistory(rand.New(rand.NewPCG(seed, 0)), 100, 20)
-		if result := checkLinearizability(history, time.Minute); result != porcupine.Ok {
+		if result := checkWithBoundedWork(t, history); result != porcupine.Ok {
 			t.Errorf("seed %d: the result is %s; expected Ok", seed, result)
 		}
 		history = append(history, access{interval{200, 201}, false, 1000}, access{interval{202, 203}, false, 1001}, access{interval{204, 205}, true, 1000})
-		if result := checkLinearizability(history, time.Minute); result != porcupine.Illegal {
+		if result := checkWithBoundedWork(t, history); result != porcupine.Illegal {
 			t.Errorf("seed %d: the result with a stale read is %s; expected Illegal", seed, result)
 		}
 	}
