@@ -109,16 +109,17 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 }
 
 // isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two paths at one depth. Paths in
-// different directories, or a file and the directory named bucket, can also be a source and a local mirror if bucket exists.
+// different directories, or a file and a directory that is named bucket or has a final slash, can also be a source and a
+// local mirror if bucket exists.
 func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) bool {
 	firstInfo, firstErr := os.Stat(first)
 	secondInfo, secondErr := os.Stat(second)
 	if firstErr != nil || secondErr != nil || os.SameFile(firstInfo, secondInfo) {
 		return false
 	}
+	isFileBesideMirror := !firstInfo.IsDir() && secondInfo.IsDir() && (second == bucket || strings.HasSuffix(second, "/"))
 	first, second = filepath.Clean(first), filepath.Clean(second)
 	separator := string(filepath.Separator)
-	isFileBesideMirror := !firstInfo.IsDir() && secondInfo.IsDir() && second == bucket
 	return filepath.Dir(first) == filepath.Dir(second) && !isFileBesideMirror ||
 		strings.Count(first, separator) == strings.Count(second, separator) && errors.Is(r.checkBucket(ctx, bucket), client.ErrNotFound)
 }

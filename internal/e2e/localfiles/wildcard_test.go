@@ -40,6 +40,7 @@ func TestPutRefusesWildcardOfDirectoryAndFile(t *testing.T) {
 		{"letter.txt", "scans", cliutil.ExitSuccess},
 		{"scans/1998", "scans/notes.txt", cliutil.ExitUsage},
 		{"scans/notes.txt", "scans/slides", cliutil.ExitUsage},
+		{"scans/notes.txt", "scans/slides/", cliutil.ExitSuccess},
 	} {
 		command := c.NewCommand("put", test.source, test.destination)
 		command.Dir = c.directory
