@@ -75,7 +75,7 @@ func (t *shardTransaction) getListedAcknowledgement(command *wire.RecoverVolumeR
 // getKnownAcknowledgement returns the latest acknowledgement of an unknown generation that command lists, or that an
 // earlier run of recover recorded from peers that may be offline now.
 func (t *shardTransaction) getKnownAcknowledgement(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) uint64 {
-	acknowledgement := t.getListedAcknowledgement(command, entry.Generation)
+	acknowledgement := max(t.getListedAcknowledgement(command, entry.Generation), t.getDerivedAcknowledgement(command.VolumeId, entry, command.Marks))
 	for _, record := range t.readUnconfirmedGenerations(entry.FileId) {
 		if record.VolumeId == command.VolumeId {
 			acknowledgement = max(acknowledgement, t.getListedAcknowledgement(record, entry.Generation))

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -165,7 +166,10 @@ func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequ
 		}
 	}
 	if listed := t.getListedAcknowledgement(command, entry.Generation); listed != 0 {
-		record.Marks = map[uint64]*wire.MarkSummary{entry.Generation: {Acknowledged: listed}}
+		// Only a MAC of the marked generation can follow a mark, so a derived one is stored under its source.
+		summary := command.Marks[entry.Generation]
+		addRecordedMark(record, cmp.Or(summary.SourceGeneration, entry.Generation), listed)
+		addRecordedMark(record, entry.Generation, min(summary.OwnAcknowledged, listed))
 	}
 	var earlierRecords []*wire.RecoverVolumeRequest
 	if t.hasCatalogVersion3() {

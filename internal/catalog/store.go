@@ -111,7 +111,7 @@ func (t *transaction) read(key []byte, record proto.Message) bool {
 }
 
 func (t *transaction) write(key []byte, record proto.Message) {
-	value, err := proto.Marshal(record)
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 	t.fail(err)
 	t.fail(t.batch.Set(key, value, nil))
 }

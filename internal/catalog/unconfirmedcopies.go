@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -66,28 +68,73 @@ func mergeUnconfirmedCopies(record *wire.RecoverVolumeRequest, earlierRecords []
 				record.Copies = append(record.Copies, copies)
 			}
 		}
-		if earlier.Marks[generation].GetAcknowledged() > record.Marks[generation].GetAcknowledged() {
-			record.Marks = earlier.Marks
+		for markedGeneration, mark := range earlier.Marks {
+			addRecordedMark(record, markedGeneration, mark.GetAcknowledged())
 		}
 	}
 	return records
 }
 
+func addRecordedMark(record *wire.RecoverVolumeRequest, generation, acknowledgement uint64) {
+	if acknowledgement <= record.Marks[generation].GetAcknowledged() {
+		return
+	}
+	if record.Marks == nil {
+		record.Marks = map[uint64]*wire.MarkSummary{}
+	}
+	record.Marks[generation] = &wire.MarkSummary{Acknowledged: acknowledgement}
+}
+
+// getDerivedAcknowledgement returns the latest recorded mark of an earlier generation for which entry's unconfirmed copies are
+// the only known ones, and that no delete in listedMarks follows. A generation that is on record keeps the file by itself.
+func (t *shardTransaction) getDerivedAcknowledgement(volumeID uint64, entry *wire.FileEntry, listedMarks map[uint64]*wire.MarkSummary) (acknowledgement uint64) {
+	records := t.readUnconfirmedGenerations(entry.FileId)
+	findRecord := func(generation uint64) int {
+		return slices.IndexFunc(records, func(record *wire.RecoverVolumeRequest) bool {
+			return record.VolumeId == volumeID && record.Files[0].Generation == generation
+		})
+	}
+	index := findRecord(entry.Generation)
+	if index < 0 {
+		return 0
+	}
+	file := t.readFile(entry.FileId)
+	for source, mark := range records[index].Marks {
+		isOnRecord := findRecord(source) >= 0 || file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Acknowledgement >= mark.GetAcknowledged()
+		if !isOnRecord && listedMarks[source].GetDeleted() < mark.GetAcknowledged() {
+			acknowledgement = max(acknowledgement, mark.GetAcknowledged())
+		}
+	}
+	return acknowledgement
+}
+
 // forgetCoveredCopies follows the decision of a generation, which covers no other volume and no later generation. Nor does it
 // cover an earlier one whose mark is from after its upload, unless its delete follows that mark, as acknowledgement shows.
 func (t *shardTransaction) forgetCoveredCopies(volumeID uint64, decided *wire.FileEntry, acknowledgement uint64) {
-	t.writeUnconfirmedGenerations(decided.FileId, slices.DeleteFunc(t.readUnconfirmedGenerations(decided.FileId), func(record *wire.RecoverVolumeRequest) bool {
-		generation := record.Files[0].Generation
-		mark := record.Marks[generation].GetAcknowledged()
+	isCovered := func(generation, mark uint64) bool {
 		isMarkedLater := mark >= decided.Generation && mark > acknowledgement
-		return record.VolumeId == volumeID && (generation == decided.Generation || generation < decided.Generation && !isMarkedLater)
-	}))
+		return generation == decided.Generation || generation < decided.Generation && !isMarkedLater
+	}
+	records := slices.DeleteFunc(t.readUnconfirmedGenerations(decided.FileId), func(record *wire.RecoverVolumeRequest) bool {
+		entry := record.Files[0]
+		mark := max(record.Marks[entry.Generation].GetAcknowledged(), t.getDerivedAcknowledgement(volumeID, entry, nil))
+		return record.VolumeId == volumeID && isCovered(entry.Generation, mark)
+	})
+	for _, record := range records {
+		maps.DeleteFunc(record.Marks, func(source uint64, mark *wire.MarkSummary) bool {
+			return record.VolumeId == volumeID && source != record.Files[0].Generation && isCovered(source, mark.GetAcknowledged())
+		})
+	}
+	t.writeUnconfirmedGenerations(decided.FileId, records)
 }
 
-// hasUnconfirmedMarkAfterDelete reports whether an earlier run of recover saw a mark of tombstone's generation that no
+// hasUnconfirmedMarkAfterDelete reports whether an earlier run of recover saw a mark for tombstone's generation that no
 // delete in command follows. The marked peers may be offline now.
 func (t *shardTransaction) hasUnconfirmedMarkAfterDelete(command *wire.RecoverVolumeRequest, tombstone *wire.FileEntry) bool {
-	return t.hasCatalogVersion3() && slices.ContainsFunc(t.readUnconfirmedGenerations(tombstone.FileId), func(record *wire.RecoverVolumeRequest) bool {
+	if !t.hasCatalogVersion3() {
+		return false
+	}
+	return t.getDerivedAcknowledgement(command.VolumeId, tombstone, command.Marks) != 0 || slices.ContainsFunc(t.readUnconfirmedGenerations(tombstone.FileId), func(record *wire.RecoverVolumeRequest) bool {
 		return record.VolumeId == command.VolumeId && record.Marks[tombstone.Generation].GetAcknowledged() > command.Marks[tombstone.Generation].GetDeleted()
 	})
 }

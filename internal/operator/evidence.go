@@ -133,7 +133,8 @@ func (e *evidence) groupRemovals(tombstones []claim) (groups []*removalGroup) {
 	return groups
 }
 
-// listMarks returns the summaries of the marked generations that are inherited or in batch.
+// listMarks returns the summaries of the marked generations that are inherited or in batch. It adds the deleted generations
+// of batch's files, because an earlier run may have derived a mark from one of them.
 func (e *evidence) listMarks(inherited seqset.Set, batch []claim) map[uint64]*wire.MarkSummary {
 	summaries := map[uint64]*wire.MarkSummary{}
 	for generation, summary := range e.marks {
@@ -142,8 +143,10 @@ func (e *evidence) listMarks(inherited seqset.Set, batch []claim) map[uint64]*wi
 		}
 	}
 	for _, c := range batch {
-		if summary := e.marks[c.generation]; summary != nil {
-			summaries[c.generation] = summary
+		for _, generation := range append([]uint64{c.generation}, e.deletes[c.fileID]...) {
+			if summary := e.marks[generation]; summary != nil {
+				summaries[generation] = summary
+			}
 		}
 	}
 	return summaries

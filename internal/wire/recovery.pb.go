@@ -789,9 +789,13 @@ type MarkSummary struct {
 	// The latest that any peer lists.
 	Acknowledged uint64 `protobuf:"varint,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The latest that a delete followed, according to a wire.TombstoneMAC.
-	Deleted       uint64 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted uint64 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// If not zero, acknowledged is derived from the mark of this earlier generation of the file, and own_acknowledged is the
+	// latest that any peer lists for the summary's own generation.
+	SourceGeneration uint64 `protobuf:"varint,3,opt,name=source_generation,json=sourceGeneration,proto3" json:"source_generation,omitempty"`
+	OwnAcknowledged  uint64 `protobuf:"varint,4,opt,name=own_acknowledged,json=ownAcknowledged,proto3" json:"own_acknowledged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MarkSummary) Reset() {
@@ -834,6 +838,20 @@ func (x *MarkSummary) GetAcknowledged() uint64 {
 func (x *MarkSummary) GetDeleted() uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return 0
+}
+
+func (x *MarkSummary) GetSourceGeneration() uint64 {
+	if x != nil {
+		return x.SourceGeneration
+	}
+	return 0
+}
+
+func (x *MarkSummary) GetOwnAcknowledged() uint64 {
+	if x != nil {
+		return x.OwnAcknowledged
 	}
 	return 0
 }
@@ -2017,10 +2035,12 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1a.holdfast.wire.MarkSummaryR\x05value:\x028\x01\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa3\x01\n" +
 	"\vMarkSummary\x12\"\n" +
 	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12\x18\n" +
-	"\adeleted\x18\x02 \x01(\x04R\adeleted\"\x8d\x01\n" +
+	"\adeleted\x18\x02 \x01(\x04R\adeleted\x12+\n" +
+	"\x11source_generation\x18\x03 \x01(\x04R\x10sourceGeneration\x12)\n" +
+	"\x10own_acknowledged\x18\x04 \x01(\x04R\x0fownAcknowledged\"\x8d\x01\n" +
 	"\x05Merge\x12,\n" +
 	"\x12recorded_volume_id\x18\x01 \x01(\x06R\x10recordedVolumeId\x12/\n" +
 	"\x13recorded_generation\x18\x02 \x01(\x04R\x12recordedGeneration\x12%\n" +
