@@ -56,6 +56,14 @@ func (l *Leader) listEarlierMarks(ctx context.Context, key holderKey, files seqs
 	marked, err := l.listMarkedCopies(ctx, key, func(entry *wire.FileEntry) bool { return listed[entry.Generation] != 0 })
 	marks := map[uint64]*wire.MarkSummary{}
 	for _, earlier := range marked {
+		deleted, _, err := l.readManifest(volume.ID, volume.ListDead().Intersect(seqset.Of(earlier.Generation)), 1, 0)
+		if err != nil {
+			return marks, err
+		}
+		// No MAC of the later generation could follow a mark that the earlier one's delete has already followed.
+		if len(deleted) > 0 && deleted[0].Acknowledgement >= earlier.Acknowledgement {
+			continue
+		}
 		file, err := l.readFile(earlier.FileId)
 		if err != nil {
 			return marks, err
