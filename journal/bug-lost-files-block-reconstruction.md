@@ -7,8 +7,8 @@ intact online copy after 180 s.
 
 **Cause.** A reconstruction first read all its files in one copy job, which ends at the second batch that fails. Every attempt stopped at the same two batches.
 
-**Fix.** Each batch is its own job, as in `fsck --verify`. The read ends early only if the gateway does not answer.
+**Fix.** The next attempt continues with the files that the last one did not read. A first fix read all batches in one attempt, which [delayed the write](bug-reconstruction-waits-for-lost-files.md).
 
-**Cost.** Each attempt reads every lost file of the volume up to its damage, twice. The delay between attempts still doubles, up to 68 minutes.
+**Cost.** Each pass reads every lost file of the volume up to its damage, twice. The delay between attempts doubles after each pass without a readable file, up to 68 minutes.
 
 **Test.** `TestLostFilesDoNotBlockReconstructionOfLaterFile`.

@@ -278,7 +278,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		j.digests[file.Generation] = digest.Sum(nil)
 		return nil
 	}
-	if writer != nil && file.SealedSize > copyWindowBytes {
+	if writer != nil && file.SealedSize > copyWindowBytes && !request.DelaysActivation {
 		transferPart = j.addSourceRetries(transferPart)
 	}
 	if err := transferParts(ctx, size, nil, transferPart); err != nil || writer == nil {

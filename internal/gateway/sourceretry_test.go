@@ -47,11 +47,13 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 		partCount         int
 		destinationID     uint64
 		stopTime, maxWait time.Duration
+		delaysActivation  bool
 	}{
-		"long transfer":     {40, 2, 100 * time.Second, maxSourceWait},
-		"short transfer":    {12, 2, 10 * time.Second, 20 * time.Second},
-		"no delivered part": {12, 2, 0, 0},
-		"verification":      {20, 0, 30 * time.Second, 0},
+		"long transfer":     {40, 2, 100 * time.Second, maxSourceWait, false},
+		"staged files":      {40, 2, 100 * time.Second, 0, true},
+		"short transfer":    {12, 2, 10 * time.Second, 20 * time.Second, false},
+		"no delivered part": {12, 2, 0, 0, false},
+		"verification":      {20, 0, 30 * time.Second, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
@@ -66,7 +68,7 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 					start, limit := time.Now(), test.stopTime+drainTime+test.maxWait
 					response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
 						VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: test.destinationID,
-						Files: []*wire.FileEntry{file.entry}, AbandonsSlowDestination: test.destinationID != 0,
+						Files: []*wire.FileEntry{file.entry}, AbandonsSlowDestination: test.destinationID != 0, DelaysActivation: test.delaysActivation,
 					})
 					if err != nil || response.Failure == "" || response.IsDestinationFull || time.Since(start) > limit {
 						t.Errorf("the copy returned %v, %v after %v; expected the source's failure within %v", response, err, time.Since(start), limit)

@@ -49,6 +49,8 @@ type copyJob struct {
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
+	// attempted has the files of all batches so far, whatever their results.
+	attempted seqset.Set
 	// damaged has the files of a verification that the first source lacks or returned with wrong bytes.
 	damaged seqset.Set
 	// hasPeerFailed reports that a gateway answered that a source or the destination failed.
@@ -114,6 +116,7 @@ func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 		if err != nil {
 			return err
 		}
+		job.attempted = job.attempted.Union(batch)
 		copiedBefore := job.copied
 		if err = l.copyBatch(ctx, job, files); err != nil && job.destination.PeerID != 0 {
 			l.noteRestoredWrites(job, batch.Subtract(job.copied))
@@ -165,6 +168,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
+		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {

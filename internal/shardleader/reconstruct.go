@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type reconstruction struct {
 	sourcePeerIDs []uint64
 	failureCount  int
 	retryTime     time.Time
+	// remaining has the files with which the next attempt continues. It is empty once all files were attempted.
+	remaining seqset.Set
 }
 
 // listUncountedBytes returns the live files of which a holder may have bytes that are no copy on record: damaged
@@ -60,7 +63,8 @@ func (r *reconstruction) update(files seqset.Set, sourcePeerIDs []uint64) {
 }
 
 // startReconstruction gives the files one intact copy, from which an ordinary repair continues. The gateway combines the
-// sources' intact chunks. The files are read once beforehand, so that those that are lost take no slot.
+// sources' intact chunks. The files are read once beforehand, so that those that are lost take no slot. That read
+// ends at its second failed batch, so that lost files do not delay the write or the volume's repairs for long.
 func (m *maintenance) startReconstruction(ctx context.Context, state *volumeState) {
 	progress := &state.work.reconstruction
 	if !progress.task.isReady() || state.work.transfer.isRunning() || state.work.delivery != nil || time.Now().Before(progress.retryTime) {
@@ -71,10 +75,10 @@ func (m *maintenance) startReconstruction(ctx context.Context, state *volumeStat
 	if job == nil {
 		return
 	}
-	job.sourcePeerIDs = progress.sourcePeerIDs
+	job.files, job.sourcePeerIDs = cmp.Or(job.files.Intersect(progress.remaining), job.files), progress.sourcePeerIDs
 	read := &copyJob{volumeID: job.volumeID, files: job.files, sourcePeerIDs: job.sourcePeerIDs}
 	m.startTransfer(ctx, taskReconstruction, state, &progress.task, job, func(ctx context.Context) error {
-		if err := m.verifyAllBatches(ctx, read); err != nil {
+		if err := m.runCopyJob(ctx, read); err != nil {
 			m.Logger.Debug("files cannot be reconstructed", "error", err)
 		}
 		m.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: read.transferredBytes})
@@ -83,7 +87,11 @@ func (m *maintenance) startReconstruction(ctx context.Context, state *volumeStat
 		}
 		return m.repair(ctx, job)
 	}, func(error) {
-		if read.copied.IsEmpty() {
+		progress.remaining = ""
+		if unread := read.files.Subtract(read.attempted); !unread.IsEmpty() && !read.attempted.IsEmpty() {
+			// The readable files are included because their write may have failed.
+			progress.remaining = unread.Union(read.copied)
+		} else if read.copied.IsEmpty() {
 			progress.failureCount++
 		}
 		progress.retryTime = time.Now().Add(minReconstructionDelay << min(progress.failureCount, maxReconstructionDoubles))

@@ -392,8 +392,10 @@ type CopyFilesRequest struct {
 	IsUrgent bool `protobuf:"varint,42,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// Another peer could take the files, so the gateway ends the request with is_destination_full if the destination is slow.
 	AbandonsSlowDestination bool `protobuf:"varint,43,opt,name=abandons_slow_destination,json=abandonsSlowDestination,proto3" json:"abandons_slow_destination,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Earlier requests staged files whose activation follows this one, so the gateway does not wait for an unreachable source.
+	DelaysActivation bool `protobuf:"varint,44,opt,name=delays_activation,json=delaysActivation,proto3" json:"delays_activation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -492,6 +494,13 @@ func (x *CopyFilesRequest) GetIsUrgent() bool {
 func (x *CopyFilesRequest) GetAbandonsSlowDestination() bool {
 	if x != nil {
 		return x.AbandonsSlowDestination
+	}
+	return false
+}
+
+func (x *CopyFilesRequest) GetDelaysActivation() bool {
+	if x != nil {
+		return x.DelaysActivation
 	}
 	return false
 }
@@ -936,7 +945,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x94\x03\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xc1\x03\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -947,7 +956,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x0fcomputes_sha256\x18( \x01(\bR\x0ecomputesSha256\x12#\n" +
 	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
 	"\tis_urgent\x18* \x01(\bR\bisUrgent\x12:\n" +
-	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\"\xeb\x03\n" +
+	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\x12+\n" +
+	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\"\xeb\x03\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
