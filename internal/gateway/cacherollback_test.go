@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,5 +132,48 @@ func TestRetainedPartIsCachedOnlyUntilItsNextDelete(t *testing.T) {
 		upload.RetainAsPart()
 		c.rollBackDelete(t, g, file)
 		expectRead(t, g, file, ErrUnavailable)
+	})
+}
+
+func TestDownloadOfContentThatIsStoredAgainUsesDiskCacheAfterRestart(t *testing.T) {
+	config := Config{CacheBytes: 128 << 20, CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20, Address: "restarted", TombstonePath: t.TempDir() + "/tombstones"}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		c.deleteEverywhere(t, g, c.addFile(1, 9<<20, 1))
+		file := c.addFile(1, 9<<20, 1)
+		expectRead(t, g, file, nil)
+		synctest.Wait()
+		g.Close()
+		g = c.startGateway(t, config)
+		synctest.Wait()
+		previousCount := c.countReads()
+		expectRead(t, g, file, nil)
+		if readCount := c.countReads() - previousCount; readCount != 1 {
+			t.Errorf("the holder received %d reads; expected 1", readCount)
+		}
+		c.deleteEverywhere(t, g, file)
+		c.rollBackDelete(t, g, file)
+		expectRead(t, g, file, ErrUnavailable)
+	})
+}
+
+func TestTombstoneEvictedAtStartupLeavesNoCachedBytes(t *testing.T) {
+	config := Config{CacheBytes: 128 << 20, CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20, Address: "restarted", TombstonePath: t.TempDir() + "/tombstones"}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 1000, 1)
+		expectRead(t, g, file, nil)
+		synctest.Wait()
+		g.Close()
+		c.peers[0].setCopy(file.id, nil)
+		// The segment has outlasted a delete whose tombstone is revoked, and the log has reached evictionLength.
+		data := appendTombstones([]byte(tombstoneHeader), tombstoneRecord{Key: tombstoneKey{FileID: file.id, VolumeID: mockVolumeID}})
+		data = append(data, bytes.Repeat(appendTombstones(nil, tombstoneRecord{Generation: 1}), g.tombstones.evictionLength)...)
+		testutil.RequireNoError(t, os.WriteFile(config.TombstonePath, data, 0o600))
+		g = c.startGateway(t, config)
+		synctest.Wait()
+		var symptom error
+		if _, err := readRange(t.Context(), g, file, 0, 1); err == nil {
+			symptom = errors.New("the cache served the deleted file")
+		}
+		testutil.ExpectFailure(t, "a tombstone that is evicted at startup leaves its segments on the disk", symptom)
 	})
 }

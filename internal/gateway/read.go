@@ -91,6 +91,15 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *rea
 		request.Length = file.Size - request.Offset
 	}
 	readFile := func(resolved resolution) (err error) {
+		// describeFile applies to the whole response, so a one-byte fetch lifts a tombstone's cache restriction first.
+		if request.Length > cache.SegmentBytes && resolved.isConfirmed && !resolved.file.permitsCachedBytes() {
+			probe, err := g.reader.Read(ctx, resolved.describeFile(sha256), read.Request{Offset: request.Offset, Length: 1, Terms: request.Terms})
+			if err == nil {
+				probe.Close()
+			} else if errors.Is(err, ErrUnavailable) {
+				return err
+			}
+		}
 		content, err = g.reader.Read(ctx, resolved.describeFile(sha256), *request)
 		return err
 	}
