@@ -8,7 +8,7 @@
 
 Asking whether a tombstone *covers* the location is not enough, because the gateway revokes it once the rolled-back catalog confirms the file. Removing the bytes with the delete would need a fence at every cache fill, and a sync of the cache directory.
 
-The first version failed `TestUploadsReadNoContentBackFromPeers`: a repeated multipart upload's parts have tombstones, so its completion fetched them all. The upload of such a part now lifts the restriction until the next tombstone arrives (`TestRetainedPartIsCachedOnlyUntilItsNextDelete`).
+The first version failed `TestUploadsReadNoContentBackFromPeers`: a repeated multipart upload's parts have tombstones, so its completion fetched them all. The upload of such a part now lifts the restriction for its generation until a tombstone covers that (`TestRetainedPartIsCachedOnlyUntilItsNextDelete`). Ending it at any tombstone made that test fail on a busy machine, because an earlier generation's can arrive late (`TestLateTombstoneOfEarlierGenerationDoesNotRestrictPart`). Each part costs one lookup.
 
 **Cost.** Content that is uploaded again after a delete or an abort needs one fetch on each gateway whenever its location is not cached, and gets 503 if no holder is reachable then. The first read of any location takes the tombstones' read lock.
 

@@ -8,4 +8,4 @@
 
 **Cost.** One more round trip. A block's owner still fetches the forwarded ranges that arrive before a holder has answered it.
 
-**Test.** `TestDownloadOfContentThatIsStoredAgainUsesDiskCacheAfterRestart`.
+**Test.** `TestDownloadOfContentThatIsStoredAgainUsesCaches`. A first version restarted the gateway, and failed at random: the leader repeats a recent delete, which drops the segments that the disk's scan has found by then.

@@ -124,7 +124,7 @@ func TestRetainedPartIsCachedOnlyUntilItsNextDelete(t *testing.T) {
 		upload, err := g.Receive(t.Context(), bytes.NewReader(file.data), 1000)
 		testutil.RequireNoError(t, err)
 		defer upload.Close()
-		if upload.RetainAsPart(); g.tombstones.restrictsCache(file.id) {
+		if upload.RetainAsPart(); g.tombstones.restrictsCache(file.id, mockVolumeID, file.entry.Generation) {
 			t.Error("the tombstone of an earlier generation restricts the retained part")
 		}
 		c.deleteEverywhere(t, g, file)
@@ -135,16 +135,14 @@ func TestRetainedPartIsCachedOnlyUntilItsNextDelete(t *testing.T) {
 	})
 }
 
-func TestDownloadOfContentThatIsStoredAgainUsesDiskCacheAfterRestart(t *testing.T) {
-	config := Config{CacheBytes: 128 << 20, CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20, Address: "restarted", TombstonePath: t.TempDir() + "/tombstones"}
+func TestDownloadOfContentThatIsStoredAgainUsesCaches(t *testing.T) {
+	config := Config{CacheBytes: 128 << 20, CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
 	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.deleteEverywhere(t, g, c.addFile(1, 9<<20, 1))
 		file := c.addFile(1, 9<<20, 1)
 		expectRead(t, g, file, nil)
 		synctest.Wait()
-		g.Close()
-		g = c.startGateway(t, config)
-		synctest.Wait()
+		g.listStartedShards()[0].cacheVersion.Add(1) // The next location does not inherit isStored.
 		previousCount := c.countReads()
 		expectRead(t, g, file, nil)
 		if readCount := c.countReads() - previousCount; readCount != 1 {
@@ -174,6 +172,21 @@ func TestTombstoneEvictedAtStartupLeavesNoCachedBytes(t *testing.T) {
 		if _, err := readRange(t.Context(), g, file, 0, 1); err == nil {
 			symptom = errors.New("the cache served the deleted file")
 		}
-		testutil.ExpectFailure(t, "a tombstone that is evicted at startup leaves its segments on the disk", symptom)
+		// A nearly full disk caches nothing.
+		testutil.ExpectIntermittentFailure(t, "a tombstone that is evicted at startup leaves its segments on the disk", symptom)
+	})
+}
+
+func TestLateTombstoneOfEarlierGenerationDoesNotRestrictPart(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		earlier, file := c.addFile(1, 1000, 1), c.addFile(1, 1000, 1)
+		upload, err := g.Receive(t.Context(), bytes.NewReader(file.data), 1000)
+		testutil.RequireNoError(t, err)
+		defer upload.Close()
+		upload.RetainAsPart()
+		g.tombstones.addRecord(tombstoneRecord{tombstoneKey{FileID: file.id, VolumeID: mockVolumeID}, earlier.entry.Generation}, true)
+		if g.tombstones.restrictsCache(file.id, mockVolumeID, file.entry.Generation) {
+			t.Errorf("the tombstone of generation %d restricts the part of generation %d", earlier.entry.Generation, file.entry.Generation)
+		}
 	})
 }

@@ -71,7 +71,7 @@ func (r resolution) describeFile(sha256 [32]byte) read.File {
 // Cached bytes can outlast a delete, and a catalog that has forgotten the delete confirms the file. A revoked tombstone
 // counts too, because that same catalog revokes it.
 func (file *location) permitsCachedBytes() bool {
-	if !file.isStored.Load() && !file.shard.gateway.tombstones.restrictsCache(file.ID) {
+	if !file.isStored.Load() && !file.shard.gateway.tombstones.restrictsCache(file.ID, file.VolumeID, file.Generation) {
 		file.isStored.Store(true)
 	}
 	return file.isStored.Load()

@@ -82,8 +82,8 @@ type tombstoneLog struct {
 	evictionLength int
 	entries        map[crypt.FileID][]tombstoneEntry
 	receiptCount   uint64
-	// uploadedIDs is a subset of the keys of entries; see markUploaded.
-	uploadedIDs map[crypt.FileID]bool
+	// uploadedParts has the parts that this gateway has stored, until a tombstone covers them.
+	uploadedParts map[crypt.FileID]uploadedPart
 	// loadReceipts has, by shard, receiptCount at the start of the last complete load from the catalog.
 	loadReceipts map[uint32]uint64
 	shardCount   uint32
@@ -106,7 +106,7 @@ var errTornTombstone = errors.New("the last record is truncated")
 func newTombstoneLog(path string, retainedCount int) *tombstoneLog {
 	return &tombstoneLog{
 		path: path, retainedCount: retainedCount, evictionLength: 2 * retainedCount,
-		entries: map[crypt.FileID][]tombstoneEntry{}, uploadedIDs: map[crypt.FileID]bool{}, loadReceipts: map[uint32]uint64{},
+		entries: map[crypt.FileID][]tombstoneEntry{}, uploadedParts: map[crypt.FileID]uploadedPart{}, loadReceipts: map[uint32]uint64{},
 		loadMarks: map[uint32]uint64{}, fileLoadMarks: map[uint32]uint64{}, supplementedMarks: map[uint32]uint64{},
 		loadedShards: map[uint32]bool{}, changedShards: map[uint32]bool{}, times: shardTimes{},
 	}
@@ -227,7 +227,9 @@ func (l *tombstoneLog) addRecord(record tombstoneRecord, isFromLeader bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.receiptCount++
-	delete(l.uploadedIDs, record.Key.FileID)
+	if part := l.uploadedParts[record.Key.FileID]; (tombstoneEntry{tombstoneRecord: record}).coversGeneration(part.volumeID, part.generation) {
+		delete(l.uploadedParts, record.Key.FileID)
+	}
 	if entry := l.findEntry(record.Key); entry != nil && record.Generation <= entry.Generation {
 		entry.receipt = l.receiptCount
 		return
@@ -278,7 +280,6 @@ func (l *tombstoneLog) evictRecords() {
 	for id := range l.entries {
 		if len(entries[id]) == 0 {
 			evictedIDs[id] = true
-			delete(l.uploadedIDs, id)
 		}
 	}
 	if l.onEviction != nil && len(evictedIDs) > 0 {
@@ -312,23 +313,6 @@ func (l *tombstoneLog) finishLoad(shard, shardCount uint32, startReceipt uint64)
 	} else if !wasLoaded {
 		l.evictionLength = 2 * l.retainedCount
 	}
-}
-
-// markUploaded follows an upload of a generation. Unless that is deleted, restrictsCache is false until a tombstone arrives.
-func (l *tombstoneLog) markUploaded(id crypt.FileID, volumeID, generation uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	entries := l.entries[id]
-	if len(entries) > 0 && !slices.ContainsFunc(entries, func(entry tombstoneEntry) bool { return entry.coversGeneration(volumeID, generation) }) {
-		l.uploadedIDs[id] = true
-	}
-}
-
-// restrictsCache reports whether a file has a tombstone of any generation, even a revoked one, that no markUploaded followed.
-func (l *tombstoneLog) restrictsCache(id crypt.FileID) bool {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return len(l.entries[id]) > 0 && !l.uploadedIDs[id]
 }
 
 // getEntry returns the zero entry for an unknown key.
