@@ -65,7 +65,6 @@ func TestReducedSearchAgreesWithUnreducedSearch(t *testing.T) {
 	}
 }
 
-// A history without a linearization is the worst case, because the search must visit every state.
 // checkWithBoundedWork limits the search's allocations, which grow with its steps and, unlike its duration, not with the machine's load.
 func checkWithBoundedWork(t *testing.T, history []access) porcupine.CheckResult {
 	t.Helper()
@@ -80,6 +79,7 @@ func checkWithBoundedWork(t *testing.T, history []access) porcupine.CheckResult 
 	return result
 }
 
+// A history without a linearization is the worst case, because the search must visit every state.
 func TestStaleReadAfterManyConcurrentAccessesIsDecided(t *testing.T) {
 	for seed := range uint64(10) {
 		history := generateHistory(rand.New(rand.NewPCG(seed, 0)), 100, 20)
