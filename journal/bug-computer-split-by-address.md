@@ -15,6 +15,9 @@ Clones of an image draw different boot IDs, and another volunteer cannot guess o
 
 **Cost.** The larger spec lowers a gateway's limit from 70,000 to 67,000 peers. The coordinators record a Linux peer's spec again after each restart of its computer.
 
-**What remains.** Only Linux peers send a boot ID (`TestComputerWithoutBootIDAtTwoAddressesIsOneComputer`). Without one, a computer at two addresses equals two clones in two households.
-Other systems may have a substitute; none was tried, because they could not be run here. An offline peer from before its computer's restart is matched only by the prefix, so
+**Other systems.** macOS has a random ID in `kern.bootsessionuuid`. Windows has none, so its peers use `MachineGuid` and the kernel's start time, less any later change of the clock.
+Microsoft documents only the size of the structure that has that time. Windows clones with one host name that start in the same second can count as one computer, which risks no copy.
+`TestKernelBootIDIsEqualInTwoProcesses` passes on Linux and under Wine. Wine exposes the host's boot ID; with that hidden, the test fails without the fix. The macOS code was only compiled.
+
+**What remains.** An offline peer from before its computer's restart is matched only by the prefix, so
 a leave may not wait for that peer's drive.

@@ -16,11 +16,8 @@ var getComputerName = sync.OnceValue(func() string {
 	return hostName + string(machineID)
 })
 
-// getKernelBootID returns the random ID of the running kernel, in which clones of one image differ. It is empty except on Linux.
-var getKernelBootID = sync.OnceValue(func() string {
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(bootID)
-})
+// getKernelBootID returns an ID of the running kernel, in which clones of one image differ. It is empty if the system reports none.
+var getKernelBootID = sync.OnceValue(readKernelBootID)
 
 // computeComputerDigest returns a value that is equal for a cluster's peers with one name, or 0 if name is empty.
 func computeComputerDigest(caPublicKey ed25519.PublicKey, name string) uint64 {

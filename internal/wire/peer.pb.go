@@ -311,7 +311,7 @@ type HelloRequest struct {
 	FormerCertificate []byte `protobuf:"bytes,5,opt,name=former_certificate,json=formerCertificate,proto3" json:"former_certificate,omitempty"`
 	// A digest of the computer's name and machine ID, or 0.
 	ComputerDigest uint64 `protobuf:"fixed64,6,opt,name=computer_digest,json=computerDigest,proto3" json:"computer_digest,omitempty"`
-	// A digest of the random ID that the computer's kernel drew at its start, or 0.
+	// A digest of the ID that the computer's kernel has until its next start, or 0.
 	ComputerBootDigest uint64 `protobuf:"fixed64,7,opt,name=computer_boot_digest,json=computerBootDigest,proto3" json:"computer_boot_digest,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
