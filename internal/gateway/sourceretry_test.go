@@ -107,3 +107,78 @@ func TestLargeCopyContinuesAfterLongAbsenceOfSource(t *testing.T) {
 	})
 	testutil.ExpectFailure(t, "an interrupted copy restarts its file", symptom)
 }
+
+// checkInterruptedCopy returns an error if a large file's copy restarts after interrupt, which runs halfway through it.
+// cancelRequest ends the first request. If that fails, the gateway that interrupt returns receives it again.
+func checkInterruptedCopy(t *testing.T, delaysActivation bool, interrupt func(t *testing.T, c *mockCluster, g *Gateway, cancelRequest func()) *Gateway) (symptom error) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 24*partBytes, 1)
+		c.peers[0].uplink.Store(wire.PartSize / 2)
+		request := &wire.CopyFilesRequest{
+			VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, Files: []*wire.FileEntry{file.entry},
+			Staged: delaysActivation, DelaysActivation: delaysActivation,
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var response *wire.CopyFilesResponse
+		var err error
+		var job sync.WaitGroup
+		job.Go(func() { response, err = g.copyFiles(ctx, request) })
+		time.Sleep(25 * time.Second)
+		deliveredCount := c.peers[1].appendCount.Load()
+		nextGateway := interrupt(t, c, g, cancel)
+		job.Wait()
+		if err != nil || deliveredCount == 0 {
+			t.Fatalf("the first copy returned %v, and %d appends preceded the interruption; expected a response and some appends", err, deliveredCount)
+		}
+		if response.Failure != "" {
+			if response, err = nextGateway.copyFiles(t.Context(), request); response.GetTransferredBytes() >= file.entry.SealedSize {
+				symptom = fmt.Errorf("the second copy transferred all %d bytes", response.TransferredBytes)
+			}
+		}
+		if err != nil || response.Failure != "" || !bytes.Equal(c.peers[1].getCopy(file.id), c.peers[0].getCopy(file.id)) {
+			t.Fatalf("the last copy returned %v, %v; expected a complete copy", response, err)
+		}
+	})
+	return symptom
+}
+
+// disconnectBriefly outlasts the reads in progress, which the mock finishes within 6 s, so the copy's next call fails.
+func disconnectBriefly(peer *mockPeer) {
+	peer.isStopped.Store(true)
+	time.Sleep(12 * time.Second)
+	peer.isStopped.Store(false)
+}
+
+func TestLargeCopyAfterStagedFilesContinuesAfterSourceReconnects(t *testing.T) {
+	disconnectSource := func(_ *testing.T, c *mockCluster, g *Gateway, _ func()) *Gateway {
+		disconnectBriefly(c.peers[0])
+		return g
+	}
+	t.Run("no staged files", func(t *testing.T) { testutil.RequireNoError(t, checkInterruptedCopy(t, false, disconnectSource)) })
+	t.Run("staged files", func(t *testing.T) {
+		testutil.ExpectFailure(t, "a copy after staged files does not wait for its source", checkInterruptedCopy(t, true, disconnectSource))
+	})
+}
+
+func TestLargeCopyContinuesAfterInterruption(t *testing.T) {
+	for name, interrupt := range map[string]func(*testing.T, *mockCluster, *Gateway, func()) *Gateway{
+		"destination disconnects": func(_ *testing.T, c *mockCluster, g *Gateway, _ func()) *Gateway {
+			disconnectBriefly(c.peers[1])
+			return g
+		},
+		// The end of a leader's term cancels its requests.
+		"leader changes": func(_ *testing.T, _ *mockCluster, g *Gateway, cancelRequest func()) *Gateway {
+			cancelRequest()
+			return g
+		},
+		"gateway changes": func(t *testing.T, c *mockCluster, g *Gateway, _ func()) *Gateway {
+			g.Close()
+			return c.startGateway(t, withoutCache)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testutil.ExpectFailure(t, "an interrupted copy restarts its file", checkInterruptedCopy(t, false, interrupt))
+		})
+	}
+}

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,7 @@ const overloadedPeerID = 1
 type overloadNetwork struct {
 	Network
 	isOverloaded *atomic.Bool
-	isServing    bool
+	refusal      *wire.CopyFilesResponse
 }
 
 func (n overloadNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
@@ -32,19 +33,23 @@ func (n overloadNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 	mux := link.NewMux()
 	wire.CopyFiles.Handle(mux, func(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
 		if n.isOverloaded.Load() && slices.Equal(request.SourcePeerIds, []uint64{overloadedPeerID}) {
-			return &wire.CopyFilesResponse{Failure: "overloaded", IsSourceOverloaded: true, IsSourceServing: n.isServing}, nil
+			return n.refusal, nil
 		}
 		return wire.CopyFiles.Call(ctx, gateway, request)
 	})
 	return mux, nil
 }
 
-// runOverloadSimulation runs test with a file that all four peers hold.
 func runOverloadSimulation(t *testing.T, isServing bool, test func(s *simulation, file *simulatedFile, isOverloaded *atomic.Bool)) {
+	runRefusalSimulation(t, &wire.CopyFilesResponse{Failure: "overloaded", IsSourceOverloaded: true, IsSourceServing: isServing}, test)
+}
+
+// runRefusalSimulation runs test with a file that all four peers hold. Gateways report an overload with refusal.
+func runRefusalSimulation(t *testing.T, refusal *wire.CopyFilesResponse, test func(s *simulation, file *simulatedFile, isOverloaded *atomic.Bool)) {
 	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		isOverloaded := &atomic.Bool{}
 		s.configureTerm = func(_ context.Context, config *Config) {
-			config.Network = overloadNetwork{config.Network, isOverloaded, isServing}
+			config.Network = overloadNetwork{config.Network, isOverloaded, refusal}
 		}
 		s.stopLeader()
 		s.startLeader()
@@ -134,4 +139,20 @@ func TestOverloadedPeerThatServesOtherGatewaysStaysTrusted(t *testing.T) {
 		}
 	})
 	testutil.ExpectFailure(t, "a long overload through other gateways fails audits", symptom)
+}
+
+// A gateway of an earlier release sets neither is_source_overloaded nor is_source_serving.
+func TestOverloadedPeerAtGatewayOfEarlierReleaseStaysTrusted(t *testing.T) {
+	var symptom error
+	runRefusalSimulation(t, &wire.CopyFilesResponse{Failure: "overloaded"}, func(s *simulation, _ *simulatedFile, isOverloaded *atomic.Bool) {
+		s.requireDistrustDuring(time.Minute, false)
+		isOverloaded.Store(true)
+		// TestOverloadedPeerThatPassesSomeAuditsStaysTrusted has an overload of this duration with a current gateway.
+		for start := time.Now(); symptom == nil && time.Since(start) < 25*time.Minute; time.Sleep(time.Second) {
+			if s.isOverloadedPeerDistrusted() {
+				symptom = fmt.Errorf("the peer is distrusted after %v", time.Since(start))
+			}
+		}
+	})
+	testutil.ExpectFailure(t, "an overload through a gateway of an earlier release fails audits", symptom)
 }

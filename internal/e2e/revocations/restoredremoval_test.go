@@ -52,6 +52,19 @@ func TestRestoreKeepsRemovalOfGateway(t *testing.T) {
 	}
 }
 
+// waitForRestoredEpochRecord waits until a gateway has sent peer a directory from after the first restore.
+func waitForRestoredEpochRecord(c *clustertest.Cluster, peer string) {
+	c.WaitUntil(func() error {
+		// The record follows a MAC of 16 bytes.
+		sealed, err := os.ReadFile(filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-revocations"))
+		record := &wire.RevocationRecord{}
+		if err = errors.Join(err, proto.Unmarshal(sealed[min(len(sealed), 16):], record)); err == nil && record.Directory.GetEpochTimeMs() == 0 {
+			err = fmt.Errorf("the record of %s is %v; expected the restore's epoch", peer, record)
+		}
+		return err
+	})
+}
+
 // No gateway runs during the restore, so it registers the removed one again.
 func TestGatewayFromBeforeRestoreServesNoAnonymousRead(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
@@ -76,15 +89,7 @@ func TestGatewayFromBeforeRestoreServesNoAnonymousRead(t *testing.T) {
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
 	c.ApplyToNodes(c.StartNode, gateways[0])
 	for _, peer := range holders[1:] {
-		c.WaitUntil(func() error {
-			// The record follows a MAC of 16 bytes.
-			sealed, err := os.ReadFile(filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-revocations"))
-			record := &wire.RevocationRecord{}
-			if err = errors.Join(err, proto.Unmarshal(sealed[min(len(sealed), 16):], record)); err == nil && record.Directory.GetEpochTimeMs() == 0 {
-				err = fmt.Errorf("the record of %s is %v; expected the restore's epoch", peer, record)
-			}
-			return err
-		})
+		waitForRestoredEpochRecord(c, peer)
 	}
 	c.ApplyToNodes(c.KillNode, slices.Concat(coordinators, gateways[:1])...)
 	c.ApplyToNodes(c.StartNode, gateways[1])
@@ -149,4 +154,49 @@ func TestRepeatedRestoreKeepsRemovalOfGateway(t *testing.T) {
 
 func TestRestoreWithoutRunningGatewayKeepsRemoval(t *testing.T) {
 	testutil.ExpectFailure(t, "a restore that no gateway answers registers a removed gateway again", restoreAfterRemoval(t, 1, true))
+}
+
+func TestRestoreAfterOtherRestoreKeepsRemoval(t *testing.T) {
+	for name, usesLaterBackup := range map[string]bool{"LaterBackup": true, "NoBackup": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2)
+			file, backupPath := c.Upload(clustertest.MakeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
+			gateways, coordinators := c.ListNodes(localcluster.RoleGateway), c.ListNodes(localcluster.RoleCoordinator)
+			holders := c.WaitForHolders(file, "online", 3)
+			countGateways := func() int {
+				var list struct{ Gateways []struct{} }
+				c.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
+				return len(list.Gateways)
+			}
+			restoreCatalog := func(arguments ...string) {
+				c.ApplyToNodes(c.WipeNode, coordinators...)
+				c.ApplyToNodes(c.StartNode, coordinators...)
+				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, append([]string{"restore"}, arguments...)...)
+			}
+			c.WaitUntil(func() error { return checkSecondGateway(c, "/v1/files/"+file.Hash, http.StatusOK) })
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", backupPath)
+			c.ApplyToNodes(c.KillNode, gateways[1])
+			removeSilentGateway(c)
+			deleteFile(c, file)
+			waitForTombstoneRecord(c, holders[1], file)
+			if usesLaterBackup {
+				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", backupPath+".later")
+				restoreCatalog(backupPath + ".later")
+			} else {
+				restoreCatalog("--no-backup", "--shards", fmt.Sprint(c.Options.Settings.ShardCount))
+			}
+			waitForRestoredEpochRecord(c, holders[1])
+			if count := countGateways(); count != 1 {
+				t.Fatalf("%d gateways are registered after the first restore; expected 1", count)
+			}
+			restoreCatalog(backupPath)
+			var symptom error
+			if count := countGateways(); count == len(gateways) {
+				symptom = errors.New("both gateways are registered")
+			} else if count != 1 {
+				t.Fatalf("%d gateways are registered after the second restore; expected 1", count)
+			}
+			testutil.ExpectFailure(t, "a restore after that of a later backup, or of none, registers a removed gateway again", symptom)
+		})
+	}
 }
