@@ -8,4 +8,4 @@
 
 **Test.** `TestNginxExample`.
 
-**Cost.** The proxy fetches a requested object again from a gateway once in each `max-age`.
+**Cost.** The proxy fetches a requested object again from a gateway once in each `max-age`. A [later fix](bug-proxy-joins-versions.md) removed the cache.

@@ -4,8 +4,12 @@
 
 **Cause.** `gallery.conf` answered whole objects from its cache and every range from the gateways, and wget resumes without `If-Range`.
 
-**Fix.** `proxy_cache_max_range_offset 0` replaces the map: a range bypasses the cache only if the object is not in it. **Test.** `TestNginxExample`.
+**First fix.** `proxy_cache_max_range_offset 0` served a cached object's ranges from the cache. A second model tester then started a download in ranges after an overwrite, and got old bytes until the entry expired, and new ones afterwards.
 
-**Limit.** As with any HTTP server, a client that resumes without `If-Range` still joins two versions if the served one changes between its requests, here when the entry expires.
-A second model tester showed that for a download in ranges that began after the overwrite, which the former configuration served from one version. The fix stays: the version now changes at one
-instant, where two versions used to be served side by side for all of `max-age`.
+**Fix.** The example has no cache. Any entry that outlasts an overwrite changes the served version at a later time. Caching only `immutable` objects was rejected, because those can be overwritten too.
+
+**Test.** `TestNginxExample` fails with both earlier configurations. It now expects the new version where it expected cache hits.
+
+**Cost.** Every request reaches a gateway and its caches, and none is served while the gateways are down. The throughput was not measured.
+
+**Limit.** As with any HTTP server, a client without `If-Range` joins two versions if the overwrite is between its requests.

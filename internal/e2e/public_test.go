@@ -48,7 +48,7 @@ func TestNginxExample(t *testing.T) {
 	program := findNginx(t)
 	c := startGalleryCluster(t)
 	proxy := c.startNginx(t, program, func(address string) string {
-		return strings.NewReplacer("listen 80", "listen "+address, "/var/cache/nginx-gallery", "cache",
+		return strings.NewReplacer("listen 80", "listen "+address,
 			"127.0.0.1:7401", strings.TrimPrefix(c.access.Endpoints[0], "http://")).Replace(string(mustSucceed(fs.ReadFile(repository, "deploy/nginx/gallery.conf"))(t)))
 	})
 	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/poster", "poster", "Cache-Control: max-age=3600")
@@ -57,20 +57,22 @@ func TestNginxExample(t *testing.T) {
 	expectResponse := func(expectedPrefix, method, path string, headers ...string) {
 		t.Helper()
 		response, body := c.sendRequest(method, proxy+path, headers...)
-		if actual := fmt.Sprint(response.StatusCode, " ", response.Header.Get("X-Proxy-Cache"), " ", body); !strings.HasPrefix(actual, expectedPrefix) {
+		if actual := fmt.Sprint(response.StatusCode, " ", body); !strings.HasPrefix(actual, expectedPrefix) {
 			t.Errorf("%s %s returned %q; expected %q", method, path, actual, expectedPrefix)
 		}
 	}
-	expectResponse("206 MISS os", "GET", "/poster", "Range", "bytes=1-2")
+	expectResponse("206 os", "GET", "/poster", "Range", "bytes=1-2")
 	expectResponse("412", "GET", "/poster", "Range", "bytes=1-2", "If-Match", `"other"`)
-	expectResponse("200 MISS poster", "GET", "/poster")
-	expectResponse("200 HIT poster", "GET", "/poster")
+	expectResponse("200 poster", "GET", "/poster")
 	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/poster", "replacement")
-	expectResponse("206 HIT ster", "GET", "/poster", "Range", "bytes=2-")
+	// A download in ranges, or a resumed one, would join two versions if any of these responses had the former one.
+	expectResponse("206 re", "GET", "/poster", "Range", "bytes=0-1")
+	expectResponse("200 replacement", "GET", "/poster")
+	expectResponse("206 placement", "GET", "/poster", "Range", "bytes=2-")
 	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/letter", "letter", "X-Amz-Meta-Transcript: "+strings.Repeat("a", 8000))
-	expectResponse("200 MISS letter", "GET", "/letter")
-	expectResponse("200 MISS photo", "GET", "/photo")
-	expectResponse("200 MISS photo", "GET", "/a%20b%3F%C3%A9+%25")
+	expectResponse("200 letter", "GET", "/letter")
+	expectResponse("200 photo", "GET", "/photo")
+	expectResponse("200 photo", "GET", "/a%20b%3F%C3%A9+%25")
 	expectResponse("404", "GET", "//poster")
 	expectResponse("404", "GET", "/other/../poster")
 	for _, contentType := range []string{"text/plain", "image/jpeg"} {
