@@ -13,7 +13,7 @@ No gateway need run during a restore, so a gateway that no server has confirmed 
 
 **Open.** A restore that no gateway answers registers a removed one again, so deletes await it until it is removed again (`TestRestoreWithoutRunningGatewayKeepsRemoval`).
 No fix was tried: a directory that arrives later cannot tell that gateway from one that has since run in the new epoch.
-Another model tester showed the same after a restore of a later backup, or of none, in between: the restore source knows only that backup's gateways. No fix was tried for that either.
+Another model tester showed the same after a restore of a later backup, or of none, in between: the restore source knows only that backup's gateways. No fix was tried for that either (`TestRestoreAfterOtherRestoreKeepsRemoval`).
 A gateway that keeps running while it is cut off and removed sees no evidence of that after such a restore. The effect is that of `TestRemovalThatEveryReachablePeerMissed`.
 
 **Cost.** A gateway that was down during a restore serves no anonymous read until it has reached a server.

@@ -11,3 +11,5 @@
 **Cost.** A large file that follows staged ones restarts once each source has disconnected. The staged files are activated then, so every job makes progress. A transfer to an active holder still waits: its earlier copies are durable, but can be recorded up to a minute later.
 
 **Tests.** `TestOnlyBatchesAfterStagedFilesDelayActivation`, and the case "staged files" of `TestWaitForSourceIsBoundedAndHoldsNoBuffer`.
+
+**Open.** Another model tester measured that cost: with sources that paused for 5 s in every 40 s, five photos before a video extended its repair from 80 s to 220 and 240 s. `TestLargeCopyAfterStagedFilesContinuesAfterSourceReconnects` shows the restart. No fix was tried: it would have to activate a holder in the middle of a job.
