@@ -30,7 +30,7 @@ The checker also wrongly reported S3's `RequestTimeTooSkewed` from a gateway who
 | Weakness | Outcome |
 | --- | --- |
 | `readability` could not hold at uplinks of 3 to 5 Mbit/s. | The test was wrong: it allowed 10 s for bytes that need 34 s, and saturated the uplinks while it allowed no refusal. The limit is now the greater of 10 s and twice the bytes' time on the slowest uplink, and below 100 Mbit/s large reads go one at a time. Seeds 70400 and 70401 pass at 4 Mbit/s. |
-| The checker omitted features. | It now sends conditional reads and puts, and listings with a delimiter. A build that ignores `If-None-Match` broke `conditional` 13 times. `If-Match`, lying peers, public reads, a restore without a backup, new addresses, mixed versions and torn sectors still have only their own tests. |
+| The checker omitted features. | It now sends conditional reads and puts, and listings with a delimiter. A build that ignores `If-None-Match` broke `conditional` 13 times. `If-Match` and public buckets [came later](bug-weakened-tests.md#conditional-requests-delimiters-and-public-buckets). Lying peers, a restore without a backup, new addresses, mixed versions and torn sectors still have only their own tests. |
 | The test of bytes between gateways repeated until three files passed. | It has 12 files, of which 8 must pass. One attempt for all is impossible: under load 5 of 180 files rightly took another route. |
 | The cached read test made three attempts for each of 200 ranges. | All ranges together may be refused twice. An ordinary read follows each refusal: without it, 2 of 300 runs on a loaded machine had three refusals, probably for one page that the kernel had evicted. |
 | `TestStartReadsOnlyIndexesAndBoundsOpenFiles` failed 9 of 600 runs on one core. | The test was wrong. Its fixture raced with the loader of indexes, so it usually measured 32 of 128 packs, and its bound omitted the index copy. It now loads all, and has the exact bound. |

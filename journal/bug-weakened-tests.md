@@ -30,7 +30,7 @@ peer could not read, although three groups remained; that is now a counted exemp
 | A restarted gateway could refuse reads until it reached a server. | Narrowed: with its own disk, the peers must confirm it. `PeersConfirmNoGateway` is caught. |
 | A listing could omit a forgotten name before `recover`. | Strict. Only `TestRules` shows that it fails. |
 | An unsynced copy passed as a dropped one. | Strict in local runs, which sample each disk just before and after its power loss. Samplers on other machines cannot, so the exemption stays there. |
-| Features that the checker omits | A rollback with old gateway disks is added, and every rule but `name-decided` has a planted bug. Conditional requests, delimiters, lying peers, public reads, a restore without a backup, new addresses, mixed versions and torn sectors still have only their own tests. |
+| Features that the checker omits | A rollback with old gateway disks is added, as are [conditional requests, delimiters and public buckets](#conditional-requests-delimiters-and-public-buckets). Every rule has a planted bug. Lying peers, a restore without a backup, new addresses, mixed versions and torn sectors still have only their own tests. |
 | No full `make check` since the changes to slots, rollbacks and reads | [One ran](#a-full-make-check), and found a bug. None ran on separate machines. |
 | `InventoryIgnoresLosses` escaped. | Caught. The first audit reads nothing, and the script loses more copies than the leader's audits can find. |
 | Any listed copy could be missing from a disk that ever had bit rot. | Narrowed to a copy that vanished during the rot, or that no sample had. |
@@ -72,3 +72,28 @@ At `f1d504f`, seeds 1 to 21 sent 47,805,521 requests in 36 minutes, three at a t
 Seed 3 had one of `delete-visible`, which was [a bug of the product](bug-late-attempt-intent.md). The checker was not changed.
 
 With the fix, seed 3 alone had no violation in 4,367,292 requests. A seed does not fix the timing, so the evidence for the fix is its deterministic tests. No full run includes it.
+
+## Conditional requests, delimiters and public buckets
+
+The checker sent no `If-Match` and no anonymous request, and its only listing with a delimiter had one key. `conditional` and `name-decided` had no planted bug.
+
+| Rule | Unit test | Planted bugs, with their violations |
+| --- | --- | --- |
+| `conditional` | `TestConditionalModel` | `CreateReplacesObject` 53, `ChangeIgnoresEntityTag` 53, `ConditionPrecedesCommit` 38, `ReplacedObjectIsNotModified` 30 |
+| `delimiter` | `TestListingModel` | `EachShardListsCommonPrefix` 11, `PageRepeatsCommonPrefix` 25 |
+| `public-read` | `TestPublicModel` | `PrivateBucketIsPublic` 8, `CloseDoesNotAwaitGateways` 8, `PublicBucketAllowsListing` 4 |
+| `name-decided` | | `TestPlantedBugsInChecker` removes two reductions, and the search then times out on 64 concurrent puts. |
+
+The reductions of `name-order` hold only for plain reads and writes, so these requests use keys that one client owns. The cost is that a series ends at a change with an unknown
+outcome: no rule would notice a failed conditional put that takes effect late. [The checker's page](../docs/promises.md#exemptions) lists what else is not covered.
+
+Eighteen seeds of 60 s had no violation, and so found no bug in the product. They ran at 300 reads and 60 or 120 writes a second, two at a time on five shared cores, without loop disks or read errors.
+
+| Seeds | Faults | Checks of `conditional` | Of `delimiter` | Of `public-read` |
+| --- | --- | --- | --- | --- |
+| 9000 to 9003 | Restores, old disks | 600 | 54 | 4,916 |
+| 9010 to 9015 | Kills, pauses, partitions, stalled links | 1,248 | 114 | 9,870 |
+| 9020, 9021 | Old and empty disks of gateways | 417 | 27 | 1,336 |
+| 9030 to 9035 | Clock skew, membership, disk faults, restores | 1,127 | 106 | 8,824 |
+
+A check is a whole series for the first two rules, and one answer for the third. Rollbacks excused 14 refusals of public buckets, and no other answer.

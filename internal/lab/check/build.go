@@ -18,6 +18,10 @@ type SourceEdit struct{ Path, Old, New string }
 // BuildExecutable builds holdfast from the source in moduleDirectory into outputDirectory, and returns its path. The
 // edits are a build overlay, so no source file changes.
 func BuildExecutable(moduleDirectory, outputDirectory string, edits ...SourceEdit) (string, error) {
+	return buildProgram("holdfast", moduleDirectory, outputDirectory, edits)
+}
+
+func buildProgram(name, moduleDirectory, outputDirectory string, edits []SourceEdit) (string, error) {
 	moduleDirectory, err := filepath.Abs(moduleDirectory)
 	if err != nil {
 		return "", err
@@ -49,11 +53,11 @@ func BuildExecutable(moduleDirectory, outputDirectory string, edits ...SourceEdi
 	if err != nil {
 		return "", err
 	}
-	overlayPath, executable := filepath.Join(outputDirectory, "overlay.json"), filepath.Join(outputDirectory, "holdfast")
+	overlayPath, executable := filepath.Join(outputDirectory, "overlay.json"), filepath.Join(outputDirectory, name)
 	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
 		return "", err
 	}
-	return executable, runProgram("go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "-o", executable, "./cmd/holdfast")
+	return executable, runProgram("go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "-o", executable, "./cmd/"+name)
 }
 
 // BuildSkewableExecutable builds holdfast with a time.Now whose wall clock the checker can shift while the node runs.

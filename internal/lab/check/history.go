@@ -130,14 +130,17 @@ type Rollback struct {
 	RecoverStart, RecoverEnd Time
 }
 
-// Probe is a series of requests that its sender judges: a listing, a multipart upload, a use of a credential or a command.
+// Probe is a series of requests that its sender judges: a listing, a multipart upload, conditional or anonymous requests, a
+// use of a credential or a command.
 type Probe struct {
 	Rule       string
 	Start, End Time
 	// Mismatch says how an answer broke the rule.
 	Mismatch string
-	// MayBeLostPut is set if the loss of an acknowledged conditional put would explain Mismatch.
+	// MayBeLostPut is set if the loss of a change that was acknowledged since Start would explain Mismatch.
 	MayBeLostPut bool
+	// MayBeClosedBucket is set if Mismatch is the refusal of a read of a public bucket.
+	MayBeClosedBucket bool
 }
 
 // Peer holds the labels that a peer declares, which define its churn group.

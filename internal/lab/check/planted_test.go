@@ -4,9 +4,12 @@ package check
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -155,6 +158,37 @@ var plantedBugs = []struct {
 	{"PageRepeatsKey", RuleListing, smallCluster, listPages, []SourceEdit{
 		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
 	}},
+	{"CreateReplacesObject", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
+		{"internal/catalog/names.go", "condition.GetIsAbsent() && current != nil:", "false:"},
+	}},
+	{"ChangeIgnoresEntityTag", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
+		{"internal/catalog/names.go", "entityTag != current.EntityTag,", "false,"},
+	}},
+	{"ConditionPrecedesCommit", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
+		{"internal/s3api/write.go", "object, err := h.Names.Put(", `if current, err := h.Names.Stat(e.ctx, e.name); err == nil && current.EntityTag == condition.GetEntityTag() {
+				condition = nil
+			}
+			object, err := h.Names.Put(`},
+	}},
+	{"ReplacedObjectIsNotModified", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
+		{"internal/httpheader/conditions.go", "if v.matchesEntityTag(values, true) {", "if true {"},
+	}},
+	{"EachShardListsCommonPrefix", RuleDelimiter, smallCluster, listWithDelimiters, []SourceEdit{
+		{"internal/names/list.go", "return bytes.Equal(a.key, b.key)", "return false"},
+	}},
+	{"PageRepeatsCommonPrefix", RuleDelimiter, smallCluster, listWithDelimiters, []SourceEdit{
+		{"internal/names/list.go", `ok && options.Delimiter != "" {`, "ok && false {"},
+	}},
+	{"PrivateBucketIsPublic", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
+		{"internal/names/public.go", "if bucket.Settings.GetPublicRead() {", "if true {"},
+		{"internal/names/public.go", "bucket.Settings.MaxAgeS", "bucket.Settings.GetMaxAgeS()"},
+	}},
+	{"CloseDoesNotAwaitGateways", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
+		{"internal/names/public.go", "return waitForSnapshotExpiry(ctx)", "if !settings.PublicRead {\nreturn nil\n}\nreturn waitForSnapshotExpiry(ctx)"},
+	}},
+	{"PublicBucketAllowsListing", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
+		{"internal/s3api/authorize.go", `found.level == levelObject && found.subresource == "" && isRead`, "isRead"},
+	}},
 	{"AbortKeepsUpload", RuleMultipart, smallCluster, completeAbortedUpload, []SourceEdit{
 		{"internal/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
@@ -260,12 +294,60 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+// The timeout is short because the search's memory grows with its duration.
+var (
+	shortSearchTimeoutEdit = SourceEdit{"internal/lab/check/verify_names.go", "linearizationTimeout = time.Minute", "linearizationTimeout = 5 * time.Second"}
+	unreducedSearchEdit    = SourceEdit{"internal/lab/check/linearize.go", "dropImpliedAccesses(collapseValues(history))", "history"}
+)
+
+// newStaleReadScript adds 64 concurrent puts of a key, and then a read that none explains. An unreduced search visits each subset of them.
+func newStaleReadScript() *script {
+	s := newScript()
+	for index := range 64 {
+		s.NameOperations = append(s.NameOperations, NameOperation{Key: "key", Method: MethodPut, Value: fmt.Sprint("v", index), Status: 200, Start: 20 * time.Second, End: 21 * time.Second})
+	}
+	s.NameOperations = append(s.NameOperations, NameOperation{Key: "key", Method: MethodGet, Status: 404, Start: 22 * time.Second, End: 23 * time.Second})
+	s.takeSamples()
+	return s
+}
+
+// TestPlantedBugsInChecker plants the bug of name-decided in holdfast-lab, because that rule reports a failure of the checker.
+func TestPlantedBugsInChecker(t *testing.T) {
+	if !*runsPlantedBugs {
+		t.Skip("run with 'make check-planted-bugs'")
+	}
+	directory := t.TempDir()
+	recorder, err := NewRecorder(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recorder.record(func(h *History) { *h = newStaleReadScript().History })
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for rule, edits := range map[string][]SourceEdit{RuleNameDecided: {shortSearchTimeoutEdit, unreducedSearchEdit}, RuleNameOrder: {shortSearchTimeoutEdit}} {
+		executable, err := buildProgram("holdfast-lab", moduleDirectory, t.TempDir(), edits)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var report Report
+		output, err := exec.CommandContext(t.Context(), executable, "check", "verify", directory, "--json").Output()
+		if err == nil || json.Unmarshal(output, &report) != nil || report.ViolationCount != 1 || report.Violations[rule] != 1 {
+			t.Errorf("expected a failure with one violation of %s; got %v and\n%s", rule, err, output)
+		}
+	}
+}
+
 func TestPlantedBugsMatchTheSource(t *testing.T) {
+	editsByName := map[string][]SourceEdit{"SearchIsUnreduced": {shortSearchTimeoutEdit, unreducedSearchEdit}}
 	for _, bug := range plantedBugs {
-		for _, edit := range bug.edits {
+		editsByName[bug.name] = bug.edits
+	}
+	for name, edits := range editsByName {
+		for _, edit := range edits {
 			text, err := os.ReadFile(filepath.Join(moduleDirectory, edit.Path))
 			if count := strings.Count(string(text), edit.Old); count != 1 {
-				t.Errorf("%s: %s contains %q %d times (%v); expected once", bug.name, edit.Path, edit.Old, count, err)
+				t.Errorf("%s: %s contains %q %d times (%v); expected once", name, edit.Path, edit.Old, count, err)
 			}
 		}
 	}

@@ -186,6 +186,7 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 	workload := NewWorkload(t.recorder, WorkloadOptions{
 		Gateways: manifest.Gateways, Token: manifest.Token, S3: manifest.S3, Key: clusterFile.Key, Seed: seed, MinUplink: t.options.MinUplink,
 		ReadRate: t.options.ReadRate, WriteRate: t.options.WriteRate, HasMedia: t.options.HasMedia, PrefersUncachedReads: t.options.PrefersUncachedReads,
+		OpensBuckets: true,
 	})
 	t.workload = workload
 	var observers sync.WaitGroup

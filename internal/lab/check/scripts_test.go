@@ -203,6 +203,21 @@ func listPages(r *scriptedRun) {
 	r.workload.listKeys(r.random, 0, scriptedFileCount)
 }
 
+// repeatSequence also stores a file, so that uploads are known to succeed.
+func (r *scriptedRun) repeatSequence(count int, runSequence func(*rand.Rand, int) int) {
+	r.storeFiles(1)
+	r.workload.createBucket(r.ctx)
+	for index := range count {
+		runSequence(r.random, index%len(r.gateways))
+	}
+}
+
+func sendConditionalRequests(r *scriptedRun) { r.repeatSequence(64, r.workload.runConditionalSequence) }
+
+func listWithDelimiters(r *scriptedRun) { r.repeatSequence(32, r.workload.runDelimiterSequence) }
+
+func openAndCloseBucket(r *scriptedRun) { r.repeatSequence(2, r.workload.runPublicSequence) }
+
 func listWithPausedLeaders(r *scriptedRun) {
 	listPages(r)
 	for shard := range uint32(shardCount) {

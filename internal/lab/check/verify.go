@@ -30,6 +30,8 @@ const (
 	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
 	RuleConditional     = "conditional"
+	RuleDelimiter       = "delimiter"
+	RulePublicRead      = "public-read"
 	RuleMultipart       = "multipart"
 	RuleCredential      = "credential"
 	RuleOperator        = "operator"

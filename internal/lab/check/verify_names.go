@@ -122,7 +122,12 @@ func (v *verifier) checkProbes(probes []Probe) {
 			continue
 		}
 		if probe.MayBeLostPut && slices.ContainsFunc(v.rollbacks, isInterrupted) {
-			v.report.Paths["conditional puts that a rollback may have undone"]++
+			v.report.Paths["answers under "+probe.Rule+" after changes that a rollback may have undone"]++
+			continue
+		}
+		// A leader on an old disk closes the public buckets when it detects the rollback, which can be as late as recover.
+		if probe.MayBeClosedBucket && slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.Start <= probe.End && probe.Start <= r.RecoverEnd }) {
+			v.report.Paths["refusals of public buckets that a rollback may have closed"]++
 			continue
 		}
 		v.require(probe.Rule, probe.Mismatch == "", 0, probe.Start, func() string { return probe.Mismatch })

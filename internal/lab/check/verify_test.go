@@ -292,6 +292,10 @@ func TestRules(t *testing.T) {
 		s.addRollback(18)
 		s.Probes = []Probe{{Rule: RuleConditional, Start: convertSeconds(at), End: convertSeconds(at + 4), Mismatch: "mismatch", MayBeLostPut: mayBeLostPut}}
 	}
+	refusePublicRead := func(s *script, at float64) {
+		s.addRollback(18)
+		s.Probes = []Probe{{Rule: RulePublicRead, Start: convertSeconds(at), End: convertSeconds(at + 4), Mismatch: "mismatch", MayBeClosedBucket: true}}
+	}
 	readFromSlowUplink := func(s *script, seconds float64) {
 		read := s.addOperation(MethodGet, 20, 200)
 		read.TransferTime, read.End = 15*time.Second, convertSeconds(20+seconds)
@@ -478,6 +482,9 @@ func TestRules(t *testing.T) {
 		"RollbackUndoesConditionalPut":     {"", func(s *script) { failConditionalPut(s, 29, true) }},
 		"ConditionalPutIsLostLater":        {RuleConditional, func(s *script) { failConditionalPut(s, 40, true) }},
 		"RollbackRefusesConditionalPuts":   {RuleConditional, func(s *script) { failConditionalPut(s, 29, false) }},
+		"BucketClosesBeforeRollback":       {RulePublicRead, func(s *script) { refusePublicRead(s, 25) }},
+		"BucketClosesBeforeRecover":        {"", func(s *script) { refusePublicRead(s, 40) }},
+		"BucketClosesAfterRecover":         {RulePublicRead, func(s *script) { refusePublicRead(s, 53) }},
 		"ReadTakesTimeOfSlowUplink":        {"", func(s *script) { readFromSlowUplink(s, 29) }},
 		"ReadIsSlowerThanSlowUplink":       {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
 		"CopyAfterFaultOfItsPeer":          {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},

@@ -56,6 +56,8 @@ type WorkloadOptions struct {
 	MinUplink int64
 	// PrefersUncachedReads sends most reads to the second gateway, which in a local run has no cache.
 	PrefersUncachedReads bool
+	// OpensBuckets adds public buckets and anonymous requests. No gateway may have --public-read.
+	OpensBuckets bool
 }
 
 // Workload sends and records client requests.
@@ -214,6 +216,11 @@ func (w *Workload) Run(ctx context.Context) {
 	}
 	startWorkers(2, w.options.ReadRate/50, w.revalidateFile)
 	startWorkers(1, w.options.WriteRate/25, w.createKeyTwice)
+	startWorkers(2, w.options.WriteRate/50, w.runConditionalSequence)
+	startWorkers(1, w.options.WriteRate/100, w.runDelimiterSequence)
+	if w.options.OpensBuckets {
+		startWorkers(1, w.options.WriteRate/50, w.runPublicSequence)
+	}
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
 		w.keyCount.Add(1)
