@@ -175,7 +175,9 @@ func (t *testbed) rollBackCatalog(ctx context.Context, selected scenario, server
 
 // waitForLeaders takes a backup, which needs a linearizable read of every Raft group.
 func (t *testbed) waitForLeaders(ctx context.Context) error {
-	return t.runCommand(ctx, nil, "backup", t.getPath("probe.backup"))
+	path := t.getPath("probe.backup")
+	defer os.Remove(path) // After the next rollback, backup would refuse to replace it.
+	return t.runCommand(ctx, nil, "backup", path)
 }
 
 func (t *testbed) restoreBackup(ctx context.Context, path string) error {
