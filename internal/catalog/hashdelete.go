@@ -63,6 +63,13 @@ func (t *shardTransaction) isDeletedByClient(entry *wire.FileEntry) bool {
 	return !hasBound(record) || entry.Generation <= record.GenerationBase
 }
 
+// isWithinDeleteBound is isDeletedByClient without the records of earlier releases, which do not order later uploads.
+func (t *shardTransaction) isWithinDeleteBound(entry *wire.FileEntry) bool {
+	bound, err := ReadDeleteBound(t.batch, entry.FileId)
+	t.fail(err)
+	return bound != nil && entry.Generation <= bound.Generation
+}
+
 // makeDeleteBound returns nil for an empty record.
 func makeDeleteBound(record *catalogpb.HashDeleteRecord) *wire.FileVersion {
 	if !hasBound(record) {

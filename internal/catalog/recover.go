@@ -57,6 +57,9 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 		case HasGeneration(t.readFile(entry.FileId)) && !command.IsDisputed:
 			// The catalog has the content, so the copy is a duplicate and brings no deleted file back.
 			t.recoverFile(volume, entry, command, outcome)
+		case t.isWithinDeleteBound(entry) && !command.IsDisputed:
+			// The generation stays unknown, because one peer's claim must not kill another file's.
+			outcome.DeletedUnconfirmedFiles = append(outcome.DeletedUnconfirmedFiles, entry)
 		default:
 			t.recordUnconfirmedCopy(command, entry)
 		}

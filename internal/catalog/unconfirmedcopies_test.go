@@ -219,3 +219,25 @@ func TestTombstoneKeepsUnconfirmedCopyWithLaterMark(t *testing.T) {
 		}
 	}
 }
+
+func TestClientDeleteCoversOnlyEarlierUnconfirmedCopies(t *testing.T) {
+	shard := openHistoryShard(t)
+	defer shard.close()
+	shard.restore(shard.advanceClock())
+	shard.beginTerm()
+	shard.uploadAndDelete(1, 0)
+	bound := shard.GetMeta().GenerationBase
+	shard.beginTerm()
+	shard.detectRollbackFromPeers()
+	for _, volumeID := range []uint64{lostVolumeID, wire.MakeVolumeID(1, 1, 1)} {
+		for generation, isDeleted := range map[uint64]bool{1: true, bound + 1: false} {
+			result := shard.execute(makeUnconfirmedRequest(1, volumeID, generation, 0))
+			if requireSuccess(t, result.Err); (len(result.Recovery.DeletedUnconfirmedFiles) > 0) != isDeleted {
+				t.Errorf("generation %d of volume %016x has the result %v; expected a delete: %t", generation, volumeID, result.Recovery, isDeleted)
+			}
+		}
+	}
+	if unknown, _ := shard.GetRecoveryState(lostVolumeID); !unknown.Contains(1) {
+		t.Error("one peer's claim decided generation 1; expected it to stay unknown")
+	}
+}

@@ -19,10 +19,15 @@ const maxCountedWrongShardFiles = 4096
 var errCountComplete = errors.New("the count has reached its limit")
 
 func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeRequest) Result {
+	outcome := &wire.RecoverVolumeResponse{}
 	for _, entry := range command.UnconfirmedFiles {
-		t.recordUnconfirmedCopy(command, entry)
+		if t.isWithinDeleteBound(entry) {
+			outcome.DeletedUnconfirmedFiles = append(outcome.DeletedUnconfirmedFiles, entry)
+		} else {
+			t.recordUnconfirmedCopy(command, entry)
+		}
 	}
-	return Result{Recovery: &wire.RecoverVolumeResponse{}}
+	return Result{Recovery: outcome}
 }
 
 // CountWrongShardCopies adds to counts, by peer ID, the copies in other shards' volumes of files that are not committed.

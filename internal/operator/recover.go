@@ -339,6 +339,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		report.RecoveredFiles += response.RecoveredCount
 		report.DeletedFiles += response.DeletedCount
 		report.MergedFiles += response.MergedCount
+		report.UnconfirmedFiles -= int64(len(r.removeDeletedCopies(ctx, volumeID, batch, response, listed)))
 		recovered := selectClaims(batch, response.RecoveredGenerations)
 		undeleted := slices.DeleteFunc(slices.Clone(recovered), func(c claim) bool { return !listed.isDeleted(c.fileID, c.generation) })
 		r.recordKeptFiles(ctx, volumeID, slices.Concat(response.KeptFiles, makeEntries(undeleted)), listed)

@@ -61,3 +61,16 @@ func (r *recovery) removeSupersededCopies(ctx context.Context, volumeID uint64, 
 		}
 	}
 }
+
+// removeDeletedCopies orders the removal of the claims of batch that response lists as deleted by a client, and returns them.
+func (r *recovery) removeDeletedCopies(ctx context.Context, volumeID uint64, batch []claim, response *wire.RecoverVolumeResponse, listed *evidence) []claim {
+	isDeleted := map[claim]bool{}
+	for _, entry := range response.DeletedUnconfirmedFiles {
+		if fileID, err := crypt.ParseFileID(entry.FileId); err == nil {
+			isDeleted[claim{entry.Generation, fileID, entry.SealedSize}] = true
+		}
+	}
+	deleted := slices.DeleteFunc(slices.Clone(batch), func(c claim) bool { return !isDeleted[c] })
+	r.removeSupersededCopies(ctx, volumeID, deleted, listed)
+	return deleted
+}

@@ -42,9 +42,11 @@ func (r *recovery) sendToFileShards(ctx context.Context, volumeID uint64, listed
 		for batch := range slices.Chunk(shardClaims, maxCommandFiles) {
 			request := makeRequest(batch)
 			request.Shard, request.VolumeId, request.Marks = shard, volumeID, listed.listMarks("", batch)
-			if _, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request); err != nil {
+			response, err := wire.RecoverVolume.Call(ctx, r.getShardLeader(shard), request)
+			if err != nil {
 				return err
 			}
+			r.removeDeletedCopies(ctx, volumeID, batch, response, listed)
 		}
 	}
 	return ctx.Err()

@@ -982,9 +982,11 @@ type RecoverVolumeResponse struct {
 	RecoveredGenerations []uint64 `protobuf:"varint,5,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
 	DuplicateGenerations []uint64 `protobuf:"varint,6,rep,packed,name=duplicate_generations,json=duplicateGenerations,proto3" json:"duplicate_generations,omitempty"`
 	// The files that stay although they have tombstones.
-	KeptFiles     []*FileEntry `protobuf:"bytes,7,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptFiles []*FileEntry `protobuf:"bytes,7,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
+	// Those of unconfirmed_files that a client's delete by hash covers. Their generations stay unknown.
+	DeletedUnconfirmedFiles []*FileEntry `protobuf:"bytes,8,rep,name=deleted_unconfirmed_files,json=deletedUnconfirmedFiles,proto3" json:"deleted_unconfirmed_files,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RecoverVolumeResponse) Reset() {
@@ -1062,6 +1064,13 @@ func (x *RecoverVolumeResponse) GetDuplicateGenerations() []uint64 {
 func (x *RecoverVolumeResponse) GetKeptFiles() []*FileEntry {
 	if x != nil {
 		return x.KeptFiles
+	}
+	return nil
+}
+
+func (x *RecoverVolumeResponse) GetDeletedUnconfirmedFiles() []*FileEntry {
+	if x != nil {
+		return x.DeletedUnconfirmedFiles
 	}
 	return nil
 }
@@ -2048,7 +2057,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"PeerCopies\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12 \n" +
-	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\xd4\x02\n" +
+	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\xaa\x03\n" +
 	"\x15RecoverVolumeResponse\x12'\n" +
 	"\x0frecovered_count\x18\x01 \x01(\x03R\x0erecoveredCount\x12#\n" +
 	"\rdeleted_count\x18\x02 \x01(\x03R\fdeletedCount\x12'\n" +
@@ -2057,7 +2066,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
 	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\x127\n" +
 	"\n" +
-	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\"U\n" +
+	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\x12T\n" +
+	"\x19deleted_unconfirmed_files\x18\b \x03(\v2\x18.holdfast.wire.FileEntryR\x17deletedUnconfirmedFiles\"U\n" +
 	"\x19ListRecoveredFilesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rafter_file_id\x18\x02 \x01(\fR\vafterFileId\"P\n" +
@@ -2198,24 +2208,25 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	10, // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
 	35, // 13: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
 	35, // 14: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	17, // 15: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 16: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 17: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 18: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 19: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 20: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 21: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 22: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 23: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 24: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 25: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 27: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 15: holdfast.wire.RecoverVolumeResponse.deleted_unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	17, // 16: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 17: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	20, // 18: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 19: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 20: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	20, // 21: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 22: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	25, // 23: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	27, // 24: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 25: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 26: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	12, // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }

@@ -3,11 +3,14 @@
 package recovery
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/operator"
 )
 
 // Most holders have a copy, but none of the generation that the backup has.
@@ -60,4 +63,38 @@ func TestRecoverRepeatsDeleteThatMostHoldersMissed(t *testing.T) {
 			c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 		})
 	}
+}
+
+// One peer has the only copy of a forgotten generation, and returns after a client has uploaded and deleted the content.
+func TestRecoverRemovesOnlyCopyOfFileThatClientDeleted(t *testing.T) {
+	c := startCluster(t, nil)
+	backupPath := c.takeBackup()
+	deleted, holders := c.uploadToAll(clustertest.MakeContent(1000))
+	kept, _ := c.uploadToAll(clustertest.MakeContent(999))
+	c.killHolders(holders)
+	c.ApplyToNodes(c.WipeNode, holders[1:]...)
+	c.restoreBackup(backupPath, holders[1:]...)
+	c.Upload(deleted.Content)
+	c.deleteByHash(deleted)
+	c.WaitForDiskCopies(deleted, 1)
+	c.ApplyToNodes(c.StartNode, holders[0])
+	c.waitForRunningPeers()
+	if report := c.runRecover(cliutil.ExitDegraded); report.UnconfirmedFiles != 1 {
+		t.Fatalf("recover reported %+v; expected one unconfirmed file", report)
+	}
+	c.WaitForDiskCopies(deleted, 0)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(deleted), nil)
+	c.waitUntilReadable(kept)
+
+	c.Upload(kept.Content)
+	c.runRecover(cliutil.ExitSuccess)
+	c.WaitUntil(func() error {
+		var check operator.CheckReport
+		err := json.Unmarshal(c.RunCommand("fsck", "--json", "--cluster-file", c.Manifest().ClusterFile).Output, &check)
+		if err == nil && check.UnrecordedCopies != 0 {
+			err = fmt.Errorf("fsck reported %+v; expected no unrecorded copy", check)
+		}
+		return err
+	})
+	c.waitUntilReadable(c.Upload(deleted.Content))
 }
