@@ -97,10 +97,11 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	shard := wire.GetGroupShard(group.ID())
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never returns an error.
+	_, root := c.getRoot()
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
-		ListGateways: c.listGateways, Key: &c.config.Cluster.Key,
+		ListGateways: c.listGateways, Key: &c.config.Cluster.Key, IsShardCountUnverified: root.Directory.GetIsShardCountUnverified(),
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

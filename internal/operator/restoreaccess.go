@@ -26,6 +26,9 @@ func (s *Session) mergeGatewayDirectories(ctx context.Context, directory *wire.D
 	if backup != nil {
 		merged.RestoreSource = wire.NewRestoreSource(backup.Directory)
 	}
+	if backup == nil || slices.ContainsFunc(answers, (*wire.Directory).GetIsShardCountUnverified) {
+		merged.IsShardCountUnverified = true
+	}
 	for _, answer := range answers {
 		merged = merged.MergeRevocations(answer)
 		if backup == nil || isLaterDirectory(answer, backup.Directory) {

@@ -59,6 +59,8 @@ type Config struct {
 	HasCatalogVersion func(version uint32) bool
 	// ListGateways returns the addresses of the registered gateways. With nil, the history needs no confirmation.
 	ListGateways func() []string
+	// IsShardCountUnverified is the directory's field, which is constant within an epoch.
+	IsShardCountUnverified bool
 	// Key authenticates the positions that peers keep. With nil, no peer is a witness.
 	Key *crypt.Key
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,17 @@ import (
 
 // wrongShardRemovalTimeout bounds the delay that a stalled holder adds to a delete.
 const wrongShardRemovalTimeout = 2 * time.Second
+
+// mayHaveWrongShardCopies reports whether a peer may have this shard's files in volumes that its inventory omits. Only
+// holdfast recover lists those. The peer is asked only during a recovery, because the result has no other use.
+func (l *Leader) mayHaveWrongShardCopies(ctx context.Context, peerID uint64) bool {
+	meta := l.Shard.GetMeta()
+	if !l.IsShardCountUnverified || !meta.History.GetMayLackFiles() {
+		return l.IsShardCountUnverified
+	}
+	response, err := wire.ListVolumes.Call(ctx, l.Network.Route(peerID), &wire.Empty{})
+	return err != nil || slices.ContainsFunc(response.VolumeIds, func(volumeID uint64) bool { return wire.GetVolumeShard(volumeID) != meta.Shard })
+}
 
 // listWrongShardCopies must precede a delete by hash, which erases these records.
 func (l *Leader) listWrongShardCopies(request *wire.DeleteFileRequest) (records []*wire.RecoverVolumeRequest, err error) {

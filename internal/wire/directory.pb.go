@@ -278,8 +278,10 @@ type Directory struct {
 	RestoreSource *RestoreSource `protobuf:"bytes,50,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
 	// Identifies each gateway's registration, by address. One from before catalog version 3 has no entry.
 	RegistrationIds map[string]uint64 `protobuf:"bytes,60,rep,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A restore without a backup took settings.shard_count from the operator, so a file's copies may be in another shard's volume.
+	IsShardCountUnverified bool `protobuf:"varint,70,opt,name=is_shard_count_unverified,json=isShardCountUnverified,proto3" json:"is_shard_count_unverified,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -436,6 +438,13 @@ func (x *Directory) GetRegistrationIds() map[string]uint64 {
 		return x.RegistrationIds
 	}
 	return nil
+}
+
+func (x *Directory) GetIsShardCountUnverified() bool {
+	if x != nil {
+		return x.IsShardCountUnverified
+	}
+	return false
 }
 
 // RestoreSource describes a backup's directory, so that a later one of the lost history shows what changed since.
@@ -1309,7 +1318,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xea\t\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xa5\n" +
+	"\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1329,7 +1339,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x17peer_readmission_counts\x18* \x03(\v23.holdfast.wire.Directory.PeerReadmissionCountsEntryR\x15peerReadmissionCounts\x12}\n" +
 	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
 	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x12X\n" +
-	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x1aH\n" +
+	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x129\n" +
+	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +

@@ -107,9 +107,9 @@ func TestFileOfWrongShardIsNotAbsent(t *testing.T) {
 }
 
 // runOfflineHolderScenario returns the status of a wrong shard's file whose holders return only after recover.
-func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool) (status int) {
+func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool, lostCount uint32, restoredCount string) (status int) {
 	c := startCluster(t, func(options *localcluster.Options) {
-		options.Settings.ShardCount, options.Settings.Target = 2, 3
+		options.Settings.ShardCount, options.Settings.Target = lostCount, 3
 	})
 	file := c.uploadToShard(1, 2)
 	holders := c.WaitForHolders(file, "online", 3)
@@ -120,7 +120,7 @@ func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool) (status int) {
 	}
 	c.wipeCoordinators()
 	var credential struct{ Token string }
-	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", "1", "--target", "3")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", restoredCount, "--target", "3")
 	c.WaitUntil(func() error {
 		var report operator.RecoveryReport
 		err := json.Unmarshal(c.RunCommand("recover", "--json", "--cluster-file", c.Manifest().ClusterFile).Output, &report)
@@ -134,21 +134,24 @@ func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool) (status int) {
 	for deadline := time.Now().Add(8 * time.Second); status != http.StatusNotFound && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		status = c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, "Bearer "+credential.Token)
 	}
+	c.waitForRecovery()
 	return status
 }
 
 func TestReturningHolderOfWrongShardEndsNoRecovery(t *testing.T) {
-	if status := runOfflineHolderScenario(t, true); status != http.StatusOK {
+	if status := runOfflineHolderScenario(t, true, 2, "1"); status != http.StatusOK {
 		t.Fatalf("the file has status %d; expected 200", status)
 	}
 }
 
 func TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent(t *testing.T) {
-	var symptom error
-	if status := runOfflineHolderScenario(t, false); status != http.StatusOK {
-		symptom = fmt.Errorf("the file has status %d", status)
+	for name, lostCount := range map[string]uint32{"fewer shards": 2, "more shards": 1} {
+		t.Run(name, func(t *testing.T) {
+			if status := runOfflineHolderScenario(t, false, lostCount, fmt.Sprint(3-lostCount)); status != http.StatusOK {
+				t.Fatalf("the file has status %d; expected 200", status)
+			}
+		})
 	}
-	testutil.ExpectIntermittentFailure(t, "a file of a wrong shard answers 404 if recover verified no such file", symptom)
 }
 
 // runWrongShardDeleteScenario uploads and deletes a wrong shard's file, and returns its status after the correcting restore.
