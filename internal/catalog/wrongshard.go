@@ -6,6 +6,7 @@ package catalog
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -64,6 +65,15 @@ func ListWrongShardCopies(reader pebble.Reader, shard uint32, fileID []byte) ([]
 		return nil, err
 	}
 	return selectWrongShardRecords(stored, shard), nil
+}
+
+// GetRestoreBase returns a generation that every shard skipped at the last restore. Unless a clock was ahead, it is above
+// those of the lost history too, so no file has it.
+func GetRestoreBase(meta *catalogpb.ShardMeta) uint64 {
+	if meta.RestoreTimeMs == 0 {
+		return 0
+	}
+	return min(computeGenerationBase(time.UnixMilli(meta.RestoreTimeMs))+generationsPerSecond, meta.GenerationBase)
 }
 
 func selectWrongShardRecords(stored *wire.RecoverVolumeRequest, shard uint32) []*wire.RecoverVolumeRequest {

@@ -172,6 +172,13 @@ func (e *evidence) isDeleted(fileID crypt.FileID, generation uint64) bool {
 	return slices.ContainsFunc(e.deletes[fileID], func(deleted uint64) bool { return deleted >= generation })
 }
 
+// hasAuthenticatedTombstone reports whether a peer lists a tombstone that covers c, and whose own generation has a valid MAC.
+func (e *evidence) hasAuthenticatedTombstone(c claim) bool {
+	return slices.ContainsFunc(e.tombstones[c.fileID], func(tombstone peerEntry) bool {
+		return tombstone.generation >= c.generation && slices.Contains(e.deletes[c.fileID], tombstone.generation)
+	})
+}
+
 // classification classifies a volume's claims.
 type classification struct {
 	// candidates are the files to verify. Each generation's claims are in descending order of witnesses.
@@ -200,10 +207,14 @@ func (e *evidence) classifyClaims(unknown, inherited seqset.Set, minCopies int) 
 		// The catalog compares the marks of an inherited generation with its own record.
 		case isCovered && (!isUnknown || !e.mayBeAcknowledgedAfterDelete(c.generation)):
 			// Peers must not attach a deleted file to the generation of another. The catalog finds an inherited one by file ID.
-			if !isUnknown || slices.Contains(e.deletes[c.fileID], c.generation) {
+			switch {
+			case !isUnknown || slices.Contains(e.deletes[c.fileID], c.generation):
 				result.removed = append(result.removed, c)
-			} else if c.sealedSize > 0 {
+			case c.sealedSize > 0:
 				result.superseded = append(result.superseded, c)
+			case len(e.listTombstonePeers(c)) >= wire.MinWitnesses && !e.hasAuthenticatedTombstone(c):
+				// The MAC of a wrong shard's delete has no tombstone, so only c can delete the record of an earlier generation.
+				result.unauthenticated = append(result.unauthenticated, c)
 			}
 		case c.sealedSize == 0 && !isCovered && len(e.listTombstonePeers(c)) >= wire.MinWitnesses:
 			result.unauthenticated = append(result.unauthenticated, c)

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -116,4 +117,20 @@ func TestOnePeerChangesNoClassification(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The delete of a wrong shard's file leaves a MAC above the holders' tombstones, whose generation may be another file's.
+func TestMACWithoutTombstoneKillsNoGeneration(t *testing.T) {
+	live, missed, tombstone := claim{5, crypt.FileID{1}, 100}, claim{5, crypt.FileID{3}, 100}, claim{5, crypt.FileID{3}, 0}
+	order := []claim{tombstone, makeRemovalOrder(&tombstoneKey, testVolumeID, claim{7, missed.fileID, 0}, 0)[1]}
+	listed := newEvidence()
+	for index, claims := range [][]claim{{live}, {live}, {missed}, order, order} {
+		listed.addListing(uint64(index), claims)
+	}
+	listed.verifyMACs(&tombstoneKey, testVolumeID)
+	result := listed.classifyClaims(seqset.Range(2, 8), seqset.Of(1), wire.MinWitnesses)
+	expected := classification{candidates: []claim{live}, superseded: []claim{missed}, unauthenticated: []claim{tombstone}}
+	if !reflect.DeepEqual(result, expected) {
+		t.Fatalf("classification is %+v; expected %+v", result, expected)
+	}
 }

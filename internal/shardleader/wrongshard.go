@@ -41,15 +41,15 @@ func (l *Leader) listWrongShardCopies(request *wire.DeleteFileRequest) (records 
 }
 
 // removeWrongShardCopies follows a committed delete, so that a later restore does not recover the file from these copies.
-// The orders have no MAC: the generations are the peers' own claims, and a MAC for a false one would kill another file's.
 func (l *Leader) removeWrongShardCopies(ctx context.Context, records []*wire.RecoverVolumeRequest) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wrongShardRemovalTimeout)
 	defer cancel()
 	var orders sync.WaitGroup
 	for _, record := range records {
+		order := &wire.RemoveRequest{VolumeId: record.VolumeId, Files: slices.Concat(record.Files, l.makeCoveringMACs(record))}
 		for _, copies := range record.Copies {
 			orders.Go(func() {
-				if _, err := wire.Remove.Call(ctx, l.Network.Route(copies.PeerId), &wire.RemoveRequest{VolumeId: record.VolumeId, Files: record.Files}); err != nil {
+				if _, err := wire.Remove.Call(ctx, l.Network.Route(copies.PeerId), order); err != nil {
 					l.Logger.Warn("a deleted file's copy in another shard's volume was not removed",
 						"peer", fmt.Sprintf("%016x", copies.PeerId), "volume", fmt.Sprintf("%016x", record.VolumeId), "error", err)
 				}
@@ -57,4 +57,15 @@ func (l *Leader) removeWrongShardCopies(ctx context.Context, records []*wire.Rec
 		}
 	}
 	orders.Wait()
+}
+
+// makeCoveringMACs returns at most one MAC, with which a later recovery removes the copies whose holders miss the order.
+// It does not name record's generation: that is the peers' own claim, and a MAC for a false one would kill another file's.
+func (l *Leader) makeCoveringMACs(record *wire.RecoverVolumeRequest) []*wire.FileEntry {
+	bound := &wire.FileEntry{FileId: record.Files[0].FileId, Generation: catalog.GetRestoreBase(l.Shard.GetMeta())}
+	if bound.Generation <= record.Files[0].Generation {
+		return nil
+	}
+	// The bound gets no tombstone, because the pages of ListFiles require distinct generations.
+	return wire.AppendTombstoneMACs(l.Key, record.VolumeId, []*wire.FileEntry{bound})[1:]
 }

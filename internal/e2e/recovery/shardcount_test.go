@@ -157,7 +157,7 @@ func TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent(t *testing.T) {
 // runWrongShardDeleteScenario uploads and deletes a wrong shard's file, and returns its status after the correcting restore.
 func runWrongShardDeleteScenario(t *testing.T, offlineHolderCount int) (status int) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
-	file := c.uploadToShard(1, 2)
+	file, other := c.uploadToShard(1, 2), c.uploadToShard(1, 2)
 	offlineHolders := c.WaitForHolders(file, "online", 6)[:offlineHolderCount]
 	authorization := c.restoreShardCount("1")
 	c.ApplyToNodes(c.KillNode, offlineHolders...)
@@ -175,7 +175,19 @@ func runWrongShardDeleteScenario(t *testing.T, offlineHolderCount int) (status i
 		return nil
 	})
 	c.ApplyToNodes(c.StartNode, offlineHolders...)
-	return c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2"))
+	authorization = c.restoreShardCount("2")
+	if status = c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, authorization); status != http.StatusNotFound {
+		return status
+	}
+	c.WaitForDiskCopies(file, 0)
+	c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization)
+	authorization = c.restoreShardCount("2")
+	for _, stored := range []clustertest.File{file, other} {
+		if status := c.waitForFinalStatus(http.MethodGet, getFilePath(stored), nil, authorization); status != http.StatusOK {
+			t.Fatalf("the stored file %s has status %d; expected 200", stored.Hash, status)
+		}
+	}
+	return status
 }
 
 func TestDeleteOfWrongShardFileOutlastsCorrectingRestore(t *testing.T) {
@@ -185,11 +197,43 @@ func TestDeleteOfWrongShardFileOutlastsCorrectingRestore(t *testing.T) {
 }
 
 func TestDeleteOfWrongShardFileCoversOfflineHolders(t *testing.T) {
-	var symptom error
 	if status := runWrongShardDeleteScenario(t, 2); status != http.StatusNotFound {
+		t.Fatalf("the deleted file has status %d; expected 404", status)
+	}
+}
+
+// startClusterWithMissedWrongShardDelete deletes a wrong shard's file while all its earlier holders are offline, and starts them.
+func startClusterWithMissedWrongShardDelete(t *testing.T) (testCluster, clustertest.File) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount, options.Settings.Target = 2, 3 })
+	file := c.uploadToShard(1, 2)
+	holders := c.WaitForHolders(file, "online", 3)
+	authorization := c.restoreShardCount("1")
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization)
+	if status := c.waitForFinalStatus(http.MethodDelete, getFilePath(file), nil, authorization); status != http.StatusNoContent {
+		t.Fatalf("the delete has status %d; expected 204", status)
+	}
+	c.WaitForDiskCopies(file, len(holders))
+	c.ApplyToNodes(c.StartNode, holders...)
+	return c, file
+}
+
+func TestRecoverRemovesWrongShardCopiesOfDeletedFile(t *testing.T) {
+	c, file := startClusterWithMissedWrongShardDelete(t)
+	c.waitForRecovery()
+	c.WaitForDiskCopies(file, 0)
+	if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2")); status != http.StatusNotFound {
+		t.Fatalf("the deleted file has status %d; expected 404", status)
+	}
+}
+
+func TestDeleteOfWrongShardFileThatEveryHolderMissed(t *testing.T) {
+	c, file := startClusterWithMissedWrongShardDelete(t)
+	var symptom error
+	if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2")); status != http.StatusNotFound {
 		symptom = fmt.Errorf("the deleted file has status %d", status)
 	}
-	testutil.ExpectFailure(t, "a restore recovers a deleted file from a wrong shard's copies whose holders missed the delete", symptom)
+	testutil.ExpectFailure(t, "a restore recovers a deleted file from a wrong shard's copies whose holders all missed the delete", symptom)
 }
 
 // The backup has the files, the tombstones delete them, and their last uploads are in other shards' volumes.
