@@ -6,6 +6,11 @@
 
 **Cause.** A merge gives the remaining generation this term's mark, because it stands for both uploads. No MAC of a lost history follows that mark.
 
-**Open.** No fix was attempted. The file's record would have to keep each merged generation and its mark, apart from clients' acknowledgements, and require a MAC for each.
+**Failed attempt.** A merge within one volume kept the higher of the two generations' marks instead of this term's, and `recover` counted the number in an earlier generation's MAC for the file's later deleted generations too.
+`recover` then no longer kept the test's file, but it deleted an acknowledged one. A merge that replaces the recorded generation leaves a MAC with the term's number, and an upload in that term gets the same number.
+After another restore, that MAC passed for a delete that followed the upload. `TestUploadAfterMergeOutlastsMACOfMergedGeneration` got 404 in both runs with the change, so it was discarded.
+
+**Open.** The file's record would have to keep each merged generation and its mark, apart from clients' acknowledgements, and require a MAC for each.
+The peers' marks would need that distinction too, because `recover` adopts them as acknowledgements.
 
 **Test.** `TestDeleteAfterMarkCoversGenerationThatReplacedMarkedOne`, expected to fail.

@@ -13,6 +13,11 @@ They then answered 404 with all holders online, and `fsck` exited with 0. After 
 **Failed attempts.** `restore` cannot compare the count with the gateways', because without a backup it has none of their addresses.
 Refusing to end the recovery would block listings for ever after the correcting restore, since the uploads of the meantime are then in wrong shards.
 
-**Open.** If `recover` read no copy of such a file, it can answer 404 until `recover` runs again: when its shard has no other such record (`TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent`), or had inventoried the holders before that run.
+**Second fix.** If `recover` had read no such copy, the leaders' inventories of the returning holders still ended the recovery. `restore --no-backup` now sets `is_shard_count_unverified` in the directory,
+and later restores take it from the backup or the gateways. With it, only `recover` ends the wait for a peer that has a volume of another shard.
+`TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent` and `TestFileOfWrongShardWithOfflineHoldersOutlastsCorrectingRestore` show that.
+
+**Open.** The field is unset if an earlier release made the wrong restore, or if an earlier backup is restored while no gateway answers (`TestFileOfWrongShardOutlastsCorrectingRestoreWithoutGateways`).
 
 **Cost.** Each run of `recover` reads these files again. They are not repaired, and a delete gets 503, until they are uploaded again; their earlier copies then stay outside the copy limit.
+Once a cluster was restored without a backup, even with the right count, its recoveries usually need another run of `recover` after the last peer returns.

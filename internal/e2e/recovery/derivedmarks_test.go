@@ -5,6 +5,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -102,4 +103,22 @@ func TestDeleteAfterMarkCoversGenerationThatReplacedMarkedOne(t *testing.T) {
 		symptom = errors.New("recover keeps the deleted file")
 	}
 	testutil.ExpectFailure(t, "a delete of a marked generation that recover has replaced", symptom)
+}
+
+// The merge leaves a MAC of the first generation with this term's number, which the upload's mark has too.
+func TestUploadAfterMergeOutlastsMACOfMergedGeneration(t *testing.T) {
+	c, history := startClusterWithThreeDeletes(t)
+	c.restoreBackup(history.emptyBackupPath, history.withMarks[0])
+	c.runRecoverWithAnyExitCode("--min-copies", "1")
+	c.ApplyToNodes(c.StartNode, history.withSecond...)
+	c.waitForRunningPeers()
+	if report := c.runRecoverWithAnyExitCode(); report.MergedFiles != 1 {
+		t.Fatalf("recover reported %+v; expected one merged file", report)
+	}
+	c.ApplyToNodes(c.StartNode, history.withMarks[1:]...)
+	c.waitForRunningPeers()
+	c.Upload(history.file.Content)
+	c.restoreBackup(history.emptyBackupPath, history.withMACs...)
+	c.recoverFromAllPeers()
+	c.RequireStatus(http.StatusOK, http.MethodGet, getFilePath(history.file), nil)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,6 +122,11 @@ func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool, lostCount uint32
 	c.wipeCoordinators()
 	var credential struct{ Token string }
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards", restoredCount, "--target", "3")
+	return c.readAfterReturnOfHolders(file, holders, "Bearer "+credential.Token)
+}
+
+// readAfterReturnOfHolders runs recover, starts the three holders, and returns 404 if any read then gets it.
+func (c testCluster) readAfterReturnOfHolders(file clustertest.File, holders []string, authorization string) (status int) {
 	c.WaitUntil(func() error {
 		var report operator.RecoveryReport
 		err := json.Unmarshal(c.RunCommand("recover", "--json", "--cluster-file", c.Manifest().ClusterFile).Output, &report)
@@ -132,7 +138,7 @@ func runOfflineHolderScenario(t *testing.T, hasOnlineFile bool, lostCount uint32
 	c.ApplyToNodes(c.StartNode, holders...)
 	// The recovery ends within a sweep of the holders' inventories, if it ends.
 	for deadline := time.Now().Add(8 * time.Second); status != http.StatusNotFound && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		status = c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, "Bearer "+credential.Token)
+		status = c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, authorization)
 	}
 	c.waitForRecovery()
 	return status
@@ -152,6 +158,43 @@ func TestOnlyFileOfWrongShardWithOfflineHoldersIsNotAbsent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// runCorrectingRestoreScenario returns the status of a file that was stored under a wrong shard count, and whose holders return
+// after the restore of an earlier backup and recover.
+func runCorrectingRestoreScenario(t *testing.T, stopsGateways bool) (status int) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	backupPath, file, peers := c.takeBackup(), c.uploadToShard(1, 2), c.ListNodes(localcluster.RolePeer)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	authorization, holders, others := c.restoreShardCount("1"), peers[:3], peers[3:]
+	c.ApplyToNodes(c.KillNode, others...)
+	if status := c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization); status != http.StatusCreated && status != http.StatusOK {
+		t.Fatalf("the upload has status %d", status)
+	}
+	var stoppedGateways []string
+	if stopsGateways {
+		stoppedGateways = c.ListNodes(localcluster.RoleGateway)
+	}
+	c.killHolders(slices.Concat(holders, stoppedGateways))
+	c.wipeCoordinators()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
+	c.ApplyToNodes(c.StartNode, slices.Concat(stoppedGateways, others)...)
+	return c.readAfterReturnOfHolders(file, holders, "Bearer "+c.Manifest().Token)
+}
+
+func TestFileOfWrongShardWithOfflineHoldersOutlastsCorrectingRestore(t *testing.T) {
+	if status := runCorrectingRestoreScenario(t, false); status != http.StatusOK {
+		t.Fatalf("the file has status %d; expected 200", status)
+	}
+}
+
+func TestFileOfWrongShardOutlastsCorrectingRestoreWithoutGateways(t *testing.T) {
+	var symptom error
+	if status := runCorrectingRestoreScenario(t, true); status != http.StatusOK {
+		symptom = fmt.Errorf("the file has status %d", status)
+	}
+	testutil.ExpectIntermittentFailure(t, "a file of a wrong shard answers 404 if restore did not learn of the wrong count", symptom)
 }
 
 // runWrongShardDeleteScenario uploads and deletes a wrong shard's file, and returns its status after the correcting restore.
