@@ -306,7 +306,11 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		if err := r.recordWrongShardFiles(ctx, volumeID, listed, slices.Concat(result.candidates, result.unconfirmed)); err != nil {
 			return report, err
 		}
-		return report, r.forgetCoveredClaims(ctx, volumeID, listed, result)
+		if err := r.forgetCoveredClaims(ctx, volumeID, listed, result); err != nil {
+			return report, err
+		}
+		r.removeSupersededCopies(ctx, volumeID, result.superseded, listed)
+		return report, nil
 	}
 	state, err := wire.GetRecoveryState.Call(ctx, r.getShardLeader(shard), &wire.VolumeRequest{Shard: shard, VolumeId: volumeID})
 	if err != nil || len(state.Unknown)+len(state.Inherited) == 0 {

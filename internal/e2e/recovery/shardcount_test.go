@@ -245,11 +245,11 @@ func TestDeleteOfWrongShardFileCoversOfflineHolders(t *testing.T) {
 	}
 }
 
-// startClusterWithMissedWrongShardDelete deletes a wrong shard's file while all its earlier holders are offline, and starts them.
-func startClusterWithMissedWrongShardDelete(t *testing.T) (testCluster, clustertest.File) {
+// startClusterWithMissedWrongShardDelete deletes a wrong shard's file while offlineCount of its three earlier holders are offline, and starts them.
+func startClusterWithMissedWrongShardDelete(t *testing.T, offlineCount int) (testCluster, clustertest.File) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount, options.Settings.Target = 2, 3 })
 	file := c.uploadToShard(1, 2)
-	holders := c.WaitForHolders(file, "online", 3)
+	holders := c.WaitForHolders(file, "online", 3)[:offlineCount]
 	authorization := c.restoreShardCount("1")
 	c.ApplyToNodes(c.KillNode, holders...)
 	c.waitForFinalStatus(http.MethodPut, "/v1/files", file.Content, authorization)
@@ -262,16 +262,38 @@ func startClusterWithMissedWrongShardDelete(t *testing.T) (testCluster, clustert
 }
 
 func TestRecoverRemovesWrongShardCopiesOfDeletedFile(t *testing.T) {
-	c, file := startClusterWithMissedWrongShardDelete(t)
-	c.waitForRecovery()
-	c.WaitForDiskCopies(file, 0)
-	if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2")); status != http.StatusNotFound {
-		t.Fatalf("the deleted file has status %d; expected 404", status)
+	for name, offlineCount := range map[string]int{"with MAC": 2, "without MAC": 3} {
+		t.Run(name, func(t *testing.T) {
+			c, file := startClusterWithMissedWrongShardDelete(t, offlineCount)
+			c.waitForRecovery()
+			c.WaitForDiskCopies(file, 0)
+			if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2")); status != http.StatusNotFound {
+				t.Fatalf("the deleted file has status %d; expected 404", status)
+			}
+		})
 	}
 }
 
+func TestRecoverRepeatsDeleteInVolumeOfMissingShard(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	file, offlineHolders := c.uploadToShard(1, 2), c.ListNodes(localcluster.RolePeer)[:2]
+	c.ApplyToNodes(c.KillNode, offlineHolders...)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, len(offlineHolders))
+	c.wipeCoordinators()
+	c.ApplyToNodes(c.StartNode, offlineHolders...)
+	if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("1")); status != http.StatusNotFound {
+		t.Fatalf("the deleted file has status %d; expected 404", status)
+	}
+	var symptom error
+	if copyCount := len(c.ListDiskCopies(file)); copyCount > 0 {
+		symptom = fmt.Errorf("%d copies are stored", copyCount)
+	}
+	testutil.ExpectFailure(t, "a deleted file's copies stay in a volume of a shard that the cluster lacks", symptom)
+}
+
 func TestDeleteOfWrongShardFileThatEveryHolderMissed(t *testing.T) {
-	c, file := startClusterWithMissedWrongShardDelete(t)
+	c, file := startClusterWithMissedWrongShardDelete(t, 3)
 	var symptom error
 	if status := c.waitForFinalStatus(http.MethodGet, getFilePath(file), nil, c.restoreShardCount("2")); status != http.StatusNotFound {
 		symptom = fmt.Errorf("the deleted file has status %d", status)
