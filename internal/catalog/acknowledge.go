@@ -19,9 +19,10 @@ type PendingMark struct {
 	wire.Mark
 }
 
-// NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation.
+// NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation. That
+// includes one that the current term issued in an earlier term's volume, because a purge of the volume covers every generation.
 func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
-	return meta.CatalogVersion >= wire.CatalogVersion3 && !IsOfCurrentTerm(meta, file.VolumeId) && file.Generation <= meta.GenerationBase
+	return meta.CatalogVersion >= wire.CatalogVersion3 && !IsOfCurrentTerm(meta, file.VolumeId) && meta.GenerationBase != 0
 }
 
 // markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.

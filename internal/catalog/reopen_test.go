@@ -75,3 +75,38 @@ func TestMarkDoesNotReopenGenerationDeletedAfterRestore(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkReopensGenerationIssuedAfterPurgeOfItsVolume(t *testing.T) {
+	for name, rollBack := range map[string]func(*historyShard){
+		"restore":             func(s *historyShard) { s.restore(s.advanceClock()); s.beginTerm() },
+		"detected rollback":   func(s *historyShard) { s.beginTerm(); s.detectRollbackFromPeers() },
+		"undetected rollback": (*historyShard).beginTerm,
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, restored := openHistoryShard(t), openHistoryShard(t)
+			defer lost.close()
+			defer restored.close()
+			lost.uploadTo(1, 0)
+			volumeID := restored.uploadTo(1, 0).VolumeId
+			requireSuccess(t, restored.execute(&catalogpb.RemoveReference{FileId: makeFileID(1)}).Err)
+			restored.purgeVolume(volumeID)
+
+			rollBack(lost)
+			requireSuccess(t, lost.execute(&catalogpb.RemoveReference{FileId: makeFileID(1)}).Err)
+			file := lost.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: volumeID}).File
+			result := acknowledgementPaths["upload"](lost, file)
+			if requireSuccess(t, result.Err); len(result.Marks) != 1 || result.Marks[0].RequiredCount != wire.AcknowledgementGroups {
+				t.Fatalf("the commit has the marks %v; expected one that %d holders must store", result.Marks, wire.AcknowledgementGroups)
+			}
+
+			restored.now = lost.now
+			restored.restore(restored.advanceClock())
+			if restored.beginTerm(); !restored.reportMarkedCopy(file, result.Marks[0].Acknowledgement) {
+				t.Fatal("the marked copy is not kept")
+			}
+			if restored.recoverFile(volumeID, 1, file.Generation, 1, 2); !restored.isCommitted(1) {
+				t.Fatalf("generation %d was not recovered", file.Generation)
+			}
+		})
+	}
+}
