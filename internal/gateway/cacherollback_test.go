@@ -168,12 +168,18 @@ func TestTombstoneEvictedAtStartupLeavesNoCachedBytes(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(config.TombstonePath, data, 0o600))
 		g = c.startGateway(t, config)
 		synctest.Wait()
-		var symptom error
-		if _, err := readRange(t.Context(), g, file, 0, 1); err == nil {
-			symptom = errors.New("the cache served the deleted file")
+		expectFirstByte(t, g, file, ErrUnavailable)
+
+		// A restart directly after the deferred eviction finds neither the tombstone nor the segment.
+		g.tombstones.addRecord(tombstoneRecord{Generation: 2}, true)
+		testutil.RequireNoError(t, g.tombstones.syncFile())
+		g.Close()
+		g = c.startGateway(t, config)
+		synctest.Wait()
+		if entries := g.tombstones.listEntries(file.id); len(entries) > 0 {
+			t.Errorf("the file has tombstones %v; expected none", entries)
 		}
-		// A nearly full disk caches nothing.
-		testutil.ExpectIntermittentFailure(t, "a tombstone that is evicted at startup leaves its segments on the disk", symptom)
+		expectFirstByte(t, g, file, ErrUnavailable)
 	})
 }
 

@@ -120,13 +120,14 @@ func New(config Config) (*Gateway, error) {
 	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
 	g.tombstonesChanged, g.tombstoneSources = make(chan struct{}, 1), newTombstoneSources(g)
 	g.tombstones.getWitnessedTimes = config.GetWitnessedTombstoneTimes
-	err := g.tombstones.loadFile()
-	if err != nil {
-		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
-	}
 	disk, err := cache.OpenDisk(config.CacheDirectory, config.DiskCacheBytes)
 	if err != nil {
 		return nil, err
+	}
+	// An eviction must drop its files' segments, which the disk cache finds only after its scan.
+	g.tombstones.canEvict = disk.IsScanned
+	if err := g.tombstones.loadFile(); err != nil {
+		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
 	}
 	if g.spool, err = openSpool(config.SpoolDirectory, disk); err != nil {
 		return nil, err

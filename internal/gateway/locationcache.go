@@ -74,9 +74,7 @@ func (c *locationCache) putLocation(file *location) {
 // dropSegments removes all cached bytes of files whose tombstones were evicted, and so no longer restrict their use.
 func (g *Gateway) dropSegments(ids map[crypt.FileID]bool) {
 	g.reader.Memory.DropFiles(ids)
-	for id := range ids {
-		g.reader.Disk.DropFile(id)
-	}
+	g.reader.Disk.DropFiles(ids)
 }
 
 // dropFile removes a file's location and its segments.

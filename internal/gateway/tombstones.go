@@ -62,6 +62,8 @@ type tombstoneLog struct {
 	getWitnessedTimes func() []int64
 	// onEviction, if not nil, receives the files that have lost their last entry. It runs under mutex, and must not block.
 	onEviction func(ids map[crypt.FileID]bool)
+	// canEvict, if not nil, defers every eviction while it returns false. It runs under mutex, and must not block.
+	canEvict func() bool
 	// startIndex is the index of the first record that arrived since the start.
 	startIndex uint64
 
@@ -264,6 +266,9 @@ func (l *tombstoneLog) putEntry(entry tombstoneEntry) {
 // evictRecords keeps the latest records, and the others that the catalog may still list. No record's index decreases, so
 // no reader of listRecords skips one.
 func (l *tombstoneLog) evictRecords() {
+	if l.canEvict != nil && !l.canEvict() {
+		return
+	}
 	kept, entries := make([]tombstoneRecord, 0, l.retainedCount), make(map[crypt.FileID][]tombstoneEntry, l.retainedCount)
 	for index, record := range l.records {
 		entry := *l.findEntry(record.Key)

@@ -42,6 +42,7 @@ type Disk struct {
 	reads, offers, pins admission.Budget
 	openFiles           admission.Budget
 	errorCount          atomic.Int64
+	isScanned           atomic.Bool
 
 	mutex sync.Mutex
 	index index
@@ -103,6 +104,12 @@ func (d *Disk) Run(done <-chan struct{}) {
 			x.collectIfUnused(e)
 		})
 	})
+	select {
+	case <-done: // The scan may be incomplete.
+		return
+	default:
+		d.isScanned.Store(true)
+	}
 	ticker := time.NewTicker(RetentionTime / 8)
 	defer ticker.Stop()
 	for {
@@ -115,6 +122,9 @@ func (d *Disk) Run(done <-chan struct{}) {
 		}
 	}
 }
+
+// IsScanned reports whether Run has listed the whole directory. Until then, DropFile can miss segments of earlier processes.
+func (d *Disk) IsScanned() bool { return d.isScanned.Load() }
 
 // relieveShortage reports whether the disk's space is low, and then removes as many bytes of parts and cached segments
 // as it lacks, but stops after maxBytes.
@@ -395,6 +405,14 @@ func (d *Disk) DropFile(id crypt.FileID) {
 		e.isWritten = false
 		d.index.dropEntry(e)
 	}
+}
+
+// DropFiles calls DropFile for each of ids, and removes the unpinned segments' files unless the disk has stalled.
+func (d *Disk) DropFiles(ids map[crypt.FileID]bool) {
+	for id := range ids {
+		d.DropFile(id)
+	}
+	d.editIndex(func(*index) {})
 }
 
 // GetCachedBytes returns the disk space of the cached segments.
