@@ -200,7 +200,7 @@ func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, er
 }
 
 // IsDeletedInSilence reports whether a file was deleted by hash after silentSinceMs, and has not been uploaded by hash
-// since. It returns false if silentSinceMs is zero.
+// since. It assumes such a delete if the log has dropped records from after silentSinceMs. It returns false if silentSinceMs is zero.
 func IsDeletedInSilence(reader pebble.Reader, fileID []byte, silentSinceMs int64) (bool, error) {
 	if silentSinceMs == 0 {
 		return false, nil
@@ -209,12 +209,14 @@ func IsDeletedInSilence(reader pebble.Reader, fileID []byte, silentSinceMs int64
 	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); err != nil || !hasLog {
 		return false, err
 	}
+	// The abort time lags by changePeriod, so that of the current period's start follows the previous period's start.
+	hasDroppedRecords := state.Period > 2 && silentSinceMs < state.PeriodAbortTimeMs
 	for _, period := range []uint64{state.Period, state.Period - 1} {
 		record := &wire.RecentChange{}
 		if _, err := readRecord(reader, makePeriodKey(prefixRecentChange, period, hash[:]), record); err != nil {
 			return false, err
 		}
-		if record.OperationMs > silentSinceMs {
+		if hasDroppedRecords || record.OperationMs > silentSinceMs {
 			file, err := ReadFile(reader, fileID)
 			return err == nil && (file.State != catalogpb.FileRecord_STATE_COMMITTED || !file.HasHashReference), err
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -273,9 +271,11 @@ func TestCommitAfterHoursOfSilenceKeepsLaterDelete(t *testing.T) {
 		RequestKey: []byte("upload"), SilentSinceMs: deletedMs - 1,
 	})
 	requireSuccess(t, result.Err)
-	var symptom error
-	if result.Changed {
-		symptom = errors.New("the commit stored the deleted file again")
+	if result.Changed || result.Name.GetStatus() != wire.NameResult_STATUS_CHANGED_IN_SILENCE {
+		t.Errorf("the commit has Changed %t and status %v; expected a refusal", result.Changed, result.Name.GetStatus())
 	}
-	testutil.ExpectFailure(t, "a shard forgets a delete after one to two hours", symptom)
+	// s.now is the abort time, which is an hour old in a cluster.
+	if isDeleted, err := IsDeletedInSilence(s.db, fileID, s.now.UnixMilli()); isDeleted || err != nil {
+		t.Errorf("IsDeletedInSilence returned %t and %v for a silence that the log covers; expected false", isDeleted, err)
+	}
 }

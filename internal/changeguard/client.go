@@ -16,6 +16,8 @@ const (
 	maxAcknowledgementDelay = 200 * time.Millisecond
 	maxDisconnectWait       = time.Second
 	framePollInterval       = 200 * time.Microsecond
+	// unresponsiveTimeout exceeds TCP's keepalive and retransmission timeouts, so only a pause of the kernel lets a socket reach it.
+	unresponsiveTimeout = 20 * time.Minute
 )
 
 var errClientClosed = errors.New("the client has closed its connection")
@@ -48,11 +50,18 @@ func WithConnection(ctx context.Context, connection Connection) context.Context 
 // CheckClient returns an error unless the client still waits for its answer. ctx ends only once another goroutine has
 // read the disconnect or the stream's reset, which after a pause of the process may be too late. So it asks the kernel,
 // and for HTTP/2 waits until the frames that have arrived have taken effect.
-func CheckClient(ctx context.Context) error {
+func CheckClient(ctx context.Context) error { return checkClientWithTimeout(ctx, unresponsiveTimeout) }
+
+// checkClientWithTimeout also fails if neither data nor an acknowledgement has arrived within timeout.
+func checkClientWithTimeout(ctx context.Context, timeout time.Duration) error {
 	connection, _ := ctx.Value(connectionKey{}).(Connection)
 	state := inspectSocket(connection.Socket)
 	if state.isClosed {
 		return errClientClosed
+	}
+	// Data that acknowledges nothing new need not reset acknowledgementAge.
+	if min(state.idleTime, state.acknowledgementAge) > timeout {
+		return fmt.Errorf("the client has sent no data or acknowledgement for over %v", timeout)
 	}
 	for startedAt := time.Now(); connection.ProcessedBytes != nil && connection.ProcessedBytes.Load() < state.receivedBytes; {
 		if time.Since(startedAt) > commandLifetime {

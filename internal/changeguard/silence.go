@@ -17,16 +17,21 @@ const (
 	probeInterval = time.Second
 	// maxProbeTime bounds the wait. A client that has been silent for longer must repeat its request.
 	maxProbeTime = 10 * time.Second
+	// A client that passes CheckClient has waited within maxSilence: that exceeds unresponsiveTimeout plus the time for which
+	// a host retransmits a FIN. It is below the hour for which a shard records changes.
+	maxSilence = 45 * time.Minute
 )
 
 // GetSilence returns the period in which the request's client may have left unnoticed. It starts silenceMargin after the
-// latest data on the connection, and is empty if start is after end.
+// latest data on the connection, lasts at most maxSilence, and is empty if start is after end.
 func GetSilence(ctx context.Context) (start, end time.Time) {
 	connection, _ := ctx.Value(connectionKey{}).(Connection)
-	idleTime := inspectSocket(connection.Socket).idleTime
+	duration := inspectSocket(connection.Socket).computeSilence()
 	end = time.Now()
-	return end.Add(silenceMargin - idleTime), end
+	return end.Add(-duration), end
 }
+
+func (s socketState) computeSilence() time.Duration { return min(s.idleTime-silenceMargin, maxSilence) }
 
 // GetSilenceAfter is GetSilence for a client that passed ProbeClient at probedAt, which may be zero.
 func GetSilenceAfter(ctx context.Context, probedAt time.Time) (start, end time.Time) {

@@ -239,6 +239,12 @@ func (s *uploadSession) newIntentRequest(ctx context.Context) *wire.BeginUploadR
 func (s *uploadSession) beginUpload(ctx context.Context) error {
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) {
 		request, actor := s.newIntentRequest(ctx), auth.GetActor(ctx)
+		// SilentSinceMs is valid only for a client that passes CheckClient.
+		if request.SilentSinceMs != 0 {
+			if err := changeguard.CheckClient(ctx); err != nil {
+				return nil, err
+			}
+		}
 		request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
 		write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
 		return s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
