@@ -37,6 +37,8 @@ type shard struct {
 	// incomplete or wrong.
 	renewed     chan struct{}
 	reloadCount atomic.Uint64
+	// hasAskedReplicas is closed after the first round of supplementFromReplicas.
+	hasAskedReplicas chan struct{}
 
 	// mutex orders cache fills with deletes.
 	mutex       sync.Mutex
@@ -50,7 +52,7 @@ type shard struct {
 }
 
 func newShard(g *Gateway, index uint32) *shard {
-	s := &shard{gateway: g, index: index, lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1)}
+	s := &shard{gateway: g, index: index, lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1), hasAskedReplicas: make(chan struct{})}
 	s.reports, s.writes = newReportQueue(s), newWriteQueue(s)
 	return s
 }

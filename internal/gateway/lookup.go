@@ -218,6 +218,14 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *location) (resolution
 	case <-g.ctx.Done():
 		return resolution{}, fmt.Errorf("%w: the gateway is closed", ErrUnavailable)
 	}
+	// A public read awaits no confirmation of the disk, but a running replica that lacks the file may have its tombstone.
+	if g.readsBeforeConfirmation && file == nil && s.getTombstoneState() == tombstonesUnconfirmed {
+		select {
+		case <-s.hasAskedReplicas:
+		case <-g.ctx.Done():
+			return resolution{}, fmt.Errorf("%w: the gateway is closed", ErrUnavailable)
+		}
+	}
 	if !s.hasLease() {
 		g.tombstoneSources.copyMissedTombstones()
 	}

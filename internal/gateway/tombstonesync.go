@@ -103,7 +103,9 @@ func (s *shard) loadTombstones(shardCount uint32) error {
 // permit continue after they stop. It returns once the shard is loaded or supplemented, or the gateway closes.
 func (s *shard) supplementFromReplicas() {
 	g, supplementTime := s.gateway, time.Now().Add(replicaLoadDelay)
-	for hasCopied := false; syncutil.Sleep(g.ctx, tombstoneRetryInterval); {
+	finishRound := sync.OnceFunc(func() { close(s.hasAskedReplicas) })
+	defer finishRound()
+	for hasCopied := false; syncutil.Sleep(g.ctx, tombstoneRetryInterval); finishRound() {
 		state, isDue := s.getTombstoneState(), !time.Now().Before(supplementTime)
 		if state == tombstonesLoaded || hasCopied && state > tombstonesUnconfirmed {
 			return

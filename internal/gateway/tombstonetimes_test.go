@@ -275,3 +275,15 @@ func TestOldDiskBesideRunningReplicaServesNoDeletedFile(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstPublicReadAwaitsReplicaTombstones(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
+		config := restoreOldDisk(t, c, g, deleted)
+		serveReplicaTombstone(c, config.GetWitnessedTombstone().Tombstone)
+		c.follower.isStopped.Store(false)
+		g = c.startGateway(t, Config{Address: config.Address, TombstonePath: config.TombstonePath, IsDiskConfirmed: func() bool { return false }, ReadsBeforeConfirmation: true})
+		expectRead(t, g, deleted, ErrUnavailable)
+		expectRead(t, g, kept, nil)
+	})
+}
