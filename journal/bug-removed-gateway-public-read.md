@@ -20,4 +20,8 @@ The cost: a gateway that was both added and removed after the backup can need `g
 **What remains.** An anonymous read is still served if the gateway starts alone and no peer that connects has the delete (`TestPublicReadOfDeleteThatEveryReachablePeerMissed`). That takes an old disk, the start of a removed gateway, or one that
 nothing has reported since a restore, as after `--no-backup`. Such a gateway sees exactly what a current, registered one sees when it restarts beside a single holder, and there the design requires public reads to continue.
 
+**Attempt, not kept.** A build that required a confirmed disk for public reads too refused the test's read. On real processes, with a current disk, no coordinator, and the gateway and its three holders restarted,
+it answered 503 for an intact file throughout 45 s; the unchanged build served it after 0.24 s. Restarted peers confirm no disk, so that lasts until a coordinator returns. Every running process has the same disk in both cases,
+so no rule can refuse one read and serve the other. Refusing would end public reads after a plain power loss, to guard against a restored disk.
+
 **Rejected.** Letting peers dial former gateways: a peer takes its list of gateways from those that it reaches, so a stale one could make it forget the current ones.

@@ -26,4 +26,9 @@ machine: its client acknowledged the response's keepalive spaces, and so was not
 It refuses the intent and the commit of any upload whose silence began earlier, and the gateway probes as above. `TestUploadByHashOfSilentClientKeepsLaterDelete` fails without the fix.
 `TestUploadByHashOfWaitingClientFollowsDelete` has a client that passes the probe, and `TestCommitOfSilentClientKeepsLaterDeleteByHash` the shard's cases. Such an upload gets 503 after 9 s of silence.
 
-**What remains.** A shard forgets a delete or a part after one to two hours, so a longer pause can still undo one.
+**A pause of hours.** A shard forgets a delete or a part after one to two hours, so a longer pause could undo one. That takes a pause of the whole host: a running kernel's keepalives closed a socket whose client dropped every packet within 3 minutes.
+
+- `CheckClient`, which precedes every change, fails after 20 minutes without data or an acknowledgement (`TestCheckClientRefusesUnresponsiveClient`). In one run of 21 minutes, a socket without keepalives was refused, and an idle and a streaming client passed.
+- A shard assumes a delete if an upload's silence began before its records (`TestCommitAfterHoursOfSilenceKeepsLaterDelete`, which fails without that). Alone, this would refuse every upload that needs hours to reach its peers, so the first rule lets a gateway report at most 45 minutes of silence (`TestSilenceOfLongUploadIsUnderOneHour`).
+
+No paused host was tested. The kernel measures the silence, so by the code a pause that stops its clock within 250 ms of a request escapes every rule here.
