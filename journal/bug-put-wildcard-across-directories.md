@@ -9,3 +9,14 @@
 A later model tester found that one file and one directory were still exempt. They are now refused too, except a file beside the mirror of an existing bucket (`TestPutRefusesWildcardOfDirectoryAndFile`).
 
 **Cost.** Such a destination needs `s3://` the first time. With an existing bucket, the arguments are those of an upload beside a local mirror, so the command accepts them.
+
+## Links, depths and outages
+
+A third model tester passed the check in three ways, and found a fourth in the code.
+
+| Case | Outcome | Test |
+| --- | --- | --- |
+| The second match is a dangling symbolic link. With `--overwrite`, that replaced an archived file. | Fixed: a link counts without its target. | `TestPutRefusesWildcardWithDanglingLinkOrAtTwoDepths` |
+| `**/c.jpg` matches at two depths. | Fixed: two files count at any depth. A directory does not, because `put 1998/c.jpg 1998/` is ordinary use. | The same |
+| The check of the bucket fails. | Fixed: so does the command. | `TestWildcardCheckFailsIfBucketIsUnknown` |
+| `scans/*.txt scans/*/` | No fix exists: its arguments are those of a documented upload into a prefix. | |

@@ -50,7 +50,11 @@ func putPath(ctx context.Context, run *batchRun) error {
 		if destination, err = parseDestination(run.arguments[1]); err != nil {
 			return err
 		}
-		if run.isWildcardExpansion(ctx, path, run.arguments[1], destination.Bucket) {
+		isExpansion, err := run.isWildcardExpansion(ctx, path, run.arguments[1], destination.Bucket)
+		if err != nil {
+			return err
+		}
+		if isExpansion {
 			return cliutil.UsageErrorf("the destination %[1]s is also a local path, but put takes one PATH; pass the parent directory, or s3://%[1]s", run.arguments[1])
 		}
 	}
@@ -108,20 +112,33 @@ func findRegularFile(input io.Reader) *client.LocalFile {
 	return local
 }
 
-// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two paths at one depth. Paths in
-// different directories, or a file and a directory that is named bucket or has a final slash, can also be a source and a
+// isWildcardExpansion reports whether two arguments look like the expansion of a wildcard: two files, or two paths at one depth.
+// Paths in different directories, or a file and a directory that is named bucket or has a final slash, can also be a source and a
 // local mirror if bucket exists.
-func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) bool {
+func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucket string) (bool, error) {
 	firstInfo, firstErr := os.Stat(first)
 	secondInfo, secondErr := os.Stat(second)
-	if firstErr != nil || secondErr != nil || os.SameFile(firstInfo, secondInfo) {
-		return false
+	if secondErr != nil {
+		// A shell also matches a dangling symbolic link.
+		secondInfo, secondErr = os.Lstat(second)
+	}
+	if bothExist := firstErr == nil && secondErr == nil; !bothExist || os.SameFile(firstInfo, secondInfo) {
+		return false, nil
 	}
 	isFileBesideMirror := !firstInfo.IsDir() && secondInfo.IsDir() && (second == bucket || strings.HasSuffix(second, "/"))
 	first, second = filepath.Clean(first), filepath.Clean(second)
+	if filepath.Dir(first) == filepath.Dir(second) && !isFileBesideMirror {
+		return true, nil
+	}
 	separator := string(filepath.Separator)
-	return filepath.Dir(first) == filepath.Dir(second) && !isFileBesideMirror ||
-		strings.Count(first, separator) == strings.Count(second, separator) && errors.Is(r.checkBucket(ctx, bucket), client.ErrNotFound)
+	if (firstInfo.IsDir() || secondInfo.IsDir()) && strings.Count(first, separator) != strings.Count(second, separator) {
+		return false, nil
+	}
+	err := r.checkBucket(ctx, bucket)
+	if errors.Is(err, client.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime time.Time, destination client.Name) error {

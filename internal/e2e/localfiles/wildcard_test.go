@@ -3,6 +3,8 @@
 package localfiles
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cliutil"
@@ -48,4 +50,27 @@ func TestPutRefusesWildcardOfDirectoryAndFile(t *testing.T) {
 			t.Errorf("the put of %s to %s returned %v: %s; expected exit code %d", test.source, test.destination, err, output, test.expected)
 		}
 	}
+}
+
+func TestPutRefusesWildcardWithDanglingLinkOrAtTwoDepths(t *testing.T) {
+	c := startCluster(t, "b.jpg")
+	for _, path := range []string{"family/a.jpg", "1998/c.jpg", "1999/june/c.jpg"} {
+		c.writeFile(path, path)
+	}
+	c.Require(os.Symlink("absent", filepath.Join(c.directory, "family/b.jpg")))
+	for _, test := range []struct {
+		source, destination string
+		expected            cliutil.ExitCode
+	}{
+		{"family/a.jpg", "family/b.jpg", cliutil.ExitUsage},
+		{"1998/c.jpg", "1999/june/c.jpg", cliutil.ExitUsage},
+		{"1998/c.jpg", "1998/", cliutil.ExitSuccess},
+	} {
+		command := c.NewCommand("put", "--overwrite", test.source, test.destination)
+		command.Dir = c.directory
+		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(test.expected) {
+			t.Errorf("the put of %s to %s returned %v: %s; expected exit code %d", test.source, test.destination, err, output, test.expected)
+		}
+	}
+	c.expectObject("family/b.jpg", "b.jpg")
 }
