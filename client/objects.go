@@ -109,7 +109,8 @@ func (c *Client) PutObject(ctx context.Context, name Name, content io.ReaderAt, 
 	ctx = withIdempotencyKey(ctx)
 	if size >= minAttachBytes && !options.AlwaysSend {
 		// One attempt is enough: after any failure, the upload succeeds or reports the cause.
-		first := &attempt{client: c, gateway: c.rotateGateways()[0]}
+		gateways := c.rotateGateways()
+		first := &attempt{client: c, gateway: gateways[0], successors: gateways[1:]}
 		if first.runOperation(ctx, makeAttachment(name, body.hash, options, &object)) == nil {
 			return object, nil
 		}
