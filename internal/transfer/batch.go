@@ -88,6 +88,8 @@ type Task struct {
 
 // Batch runs the tasks of one command.
 type Batch struct {
+	// isUpload is set by PlanUpload. Unlike a download, an upload is not unavailable for the absence of one file's holders.
+	isUpload  bool
 	archive   *client.Client
 	options   Options
 	startedAt time.Time
@@ -152,7 +154,7 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 	defer b.mutex.Unlock()
 	b.summary.RemainingCount--
 	switch {
-	case isOutage(err):
+	case isOutage(err), b.isUpload && errors.Is(err, client.ErrUnavailable):
 		b.outageCount++
 	case err != nil:
 	case isUnchanged:

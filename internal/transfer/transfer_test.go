@@ -109,3 +109,22 @@ func TestOnlyAnOutageStopsBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestUnavailableCatalogStopsUpload(t *testing.T) {
+	directory := t.TempDir()
+	for index := range 2 * maxConsecutiveOutages {
+		require(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), nil, 0o600))
+	}
+	batch := newTestBatch(t, Options{Parallelism: 1}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			writer.Header().Set(client.ErrorCodeHeader, "unavailable")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(writer, "{}")
+	})
+	tasks, err := batch.PlanUpload(t.Context(), directory, client.Name{Bucket: "bucket"})
+	require(t, err)
+	if summary, err := batch.Run(t.Context(), tasks); cliutil.GetExitCode(err) != cliutil.ExitUnavailable || summary.RemainingCount == 0 {
+		t.Errorf("%d files failed and %d remain, with the error %v; expected a stop", len(summary.Failed), summary.RemainingCount, err)
+	}
+}

@@ -18,6 +18,7 @@ import (
 // PlanUpload returns a task for each regular file under directory, and each directory without one. A key is prefix.Key and
 // the relative path with slashes; that of a directory ends with one. Symbolic links are reported, not followed.
 func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
+	b.isUpload = true
 	storedObjects := map[string]client.Object{}
 	for object, err := range b.archive.ListObjects(client.AllowIncompleteListings(ctx), prefix) {
 		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) {
