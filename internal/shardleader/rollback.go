@@ -89,14 +89,22 @@ func (h *historyMonitor) run(ctx context.Context) {
 func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.HistoryPosition) error {
 	// Peers that return late show the same rollback again, after which the operator may have opened the buckets.
 	isNew := lostPosition != nil || h.Shard.GetMeta().History.GetRollbackTimeMs() == 0
-	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: isNew && h.HasCatalogVersion(wire.CatalogVersion3)}
+	// This comes first, because a witness repeats its report only until the rollback is on record.
+	if isNew && !h.canProposeBases() {
+		if err := h.closePublicBuckets(ctx); err != nil {
+			return err
+		}
+	}
+	h.waitForCatalogVersion3(ctx)
+	h.raiseShardVersion(ctx)
+	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: isNew && h.canProposeBases()}
 	result, err := h.commitHistoryCommand(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_BeginRollback{BeginRollback: command}})
 	if err != nil {
 		return err
 	}
 	h.Logger.Error("the catalog went back in time; run holdfast recover", "has_lost_position", lostPosition != nil)
 	if len(result.ClosedBuckets) > 0 {
-		h.Logger.Error("public buckets were closed; open those that should be public with holdfast bucket set", "buckets", result.ClosedBuckets)
+		h.logClosedBuckets(result.ClosedBuckets...)
 	}
 	// The command cancelled orders that peers may have obeyed, or that tasks are about to send.
 	return h.maintenance.inspectState(ctx, func() {
