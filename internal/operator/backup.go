@@ -40,6 +40,7 @@ func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error
 		return BackupSummary{}, err
 	}
 	header, recordBytes := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}, int64(0)
+	header.WitnessInstanceIds = s.listWitnessInstances(ctx, directory)
 	histories, keptPath := shardHistories{}, ""
 	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) error {
 		err := writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {

@@ -25,11 +25,13 @@ const (
 
 // BackupHeader is the first frame of a backup file.
 type BackupHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CreatedMs     int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CreatedMs int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Directory *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The GatewayIdentity.instance_id of the gateways that had this directory, if it expels a peer.
+	WitnessInstanceIds []uint64 `protobuf:"fixed64,3,rep,packed,name=witness_instance_ids,json=witnessInstanceIds,proto3" json:"witness_instance_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BackupHeader) Reset() {
@@ -72,6 +74,13 @@ func (x *BackupHeader) GetCreatedMs() int64 {
 func (x *BackupHeader) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *BackupHeader) GetWitnessInstanceIds() []uint64 {
+	if x != nil {
+		return x.WitnessInstanceIds
 	}
 	return nil
 }
@@ -1976,11 +1985,12 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"e\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"\x97\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\"q\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x120\n" +
+	"\x14witness_instance_ids\x18\x03 \x03(\x06R\x12witnessInstanceIds\"q\n" +
 	"\n" +
 	"StateChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
