@@ -89,6 +89,24 @@ func (l *Leader) isMarkOptional(volume *catalog.Volume, mark catalog.PendingMark
 		l.Shard.GetMeta().History.GetRollbackTimeMs() == 0 && volume.Inherited.IsEmpty()
 }
 
+// waitForMarkableHolder fails if a new reference of a file needs a mark, and no holder with a copy is online within markTimeout.
+// It precedes the commit, whose acknowledgement number would make recovery ignore the file's tombstones even after a refusal.
+func (l *Leader) waitForMarkableHolder(ctx context.Context, fileID []byte) error {
+	for deadline := time.Now().Add(markTimeout); ; {
+		file, err := l.readFile(fileID)
+		if err != nil || file.State != catalogpb.FileRecord_STATE_COMMITTED || !catalog.NeedsAcknowledgement(l.Shard.GetMeta(), file) {
+			return err
+		}
+		reachable := markedPeers{file.VolumeId: l.selectMarkedPeers(l.getVolume(file.VolumeId))}
+		if l.marks.checkMarks([]catalog.PendingMark{catalog.MakePendingMark(file, 1)}, reachable) == nil {
+			return nil
+		}
+		if !time.Now().Before(deadline) || !syncutil.Sleep(ctx, markRetryDelay) {
+			return link.Errorf(link.CodeUnavailable, "no online holder has a copy of file %x; retry when one returns", fileID)
+		}
+	}
+}
+
 // storeMarks sends marks to the peers, and commits which holders must still get them.
 func (g markingGroup) storeMarks(ctx context.Context, marks []catalog.PendingMark) (markedPeers, error) {
 	byVolume := map[uint64][]catalog.PendingMark{}

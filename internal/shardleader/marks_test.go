@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/catalog"
 	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/testutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -154,4 +156,57 @@ func TestAcknowledgementFailsUntilHoldersStoreMark(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runRollbackSimulation passes run a file from before a detected rollback, and its holders.
+func runRollbackSimulation(t *testing.T, run func(s *simulation, file *simulatedFile, holders []uint64)) {
+	runMarkSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation, file *simulatedFile) {
+		position := s.restartUnconfirmed("gateway")
+		position.ChangeCount++
+		s.reportPosition("gateway", position)
+		run(s, file, s.listDiskCopies(file))
+	})
+}
+
+// checkRefusedName requires that a new name of file is refused, and fails if that changed its acknowledgement number.
+func (s *simulation) checkRefusedName(file *simulatedFile) error {
+	before, err := s.leader.Load().readFile(file.id)
+	s.require(err)
+	if err := s.addName(file, false); link.GetCode(err) != link.CodeUnavailable {
+		s.t.Fatalf("addName returned %v; expected %v", err, link.CodeUnavailable)
+	}
+	after, err := s.leader.Load().readFile(file.id)
+	if s.require(err); after.Acknowledgement != before.Acknowledgement {
+		return fmt.Errorf("the acknowledgement number is %d after a refusal; expected %d", after.Acknowledgement, before.Acknowledgement)
+	}
+	return nil
+}
+
+func TestNewNameWithoutOnlineHolderIsRefusedBeforeCommit(t *testing.T) {
+	runRollbackSimulation(t, func(s *simulation, file *simulatedFile, holders []uint64) {
+		s.setOnline(false, holders...)
+		s.waitForCondition("the holders are offline", time.Minute, func() bool {
+			return !slices.ContainsFunc(holders, func(peerID uint64) bool {
+				peer := s.leader.Load().Roster.GetPeer(peerID)
+				return peer.IsOnline()
+			})
+		})
+		s.require(s.checkRefusedName(file))
+		result := make(chan error, 1)
+		go func() { result <- s.addName(file, false) }()
+		time.Sleep(markTimeout / 2)
+		s.setOnline(true, holders[0])
+		s.require(<-result)
+	})
+}
+
+func TestNewNameWhoseMarksFailLeavesNoAcknowledgement(t *testing.T) {
+	var symptom error
+	runRollbackSimulation(t, func(s *simulation, file *simulatedFile, holders []uint64) {
+		for _, peerID := range holders {
+			s.setBlockedMethods(peerID, wire.Remove.ID)
+		}
+		symptom = s.checkRefusedName(file)
+	})
+	testutil.ExpectFailure(t, "a copy whose marks fail makes recover keep a deleted file", symptom)
 }

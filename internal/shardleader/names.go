@@ -29,6 +29,11 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if err := l.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline())); err != nil {
 		return nil, err
 	}
+	if added := request.Command.GetAddReference(); added != nil && !request.IsRepair {
+		if err := l.waitForMarkableHolder(ctx, added.FileId); err != nil {
+			return nil, err
+		}
+	}
 	result, err := l.proposeName(ctx, request.Command)
 	if request.IsRepair && errors.Is(err, errTooFewMarks) {
 		return result, nil
