@@ -227,3 +227,24 @@ func TestLateWitnessOfRecordedRollbackUndoesNoDelete(t *testing.T) {
 		t.Fatal("a term that followed the first rollback was not recorded as lost")
 	}
 }
+
+// Coordinators that start from old disks and know of no rollback number a new volume's generations from 1.
+func TestRestoredDeleteDoesNotCoverUploadOfHistoryWithoutRollback(t *testing.T) {
+	backup, oldDisk := openHistoryShard(t), openHistoryShard(t)
+	defer backup.close()
+	defer oldDisk.close()
+	backup.restore(backup.advanceClock())
+	backup.beginTerm()
+	backup.uploadAndDelete(1, 0)
+
+	oldDisk.now = backup.now.Add(time.Minute)
+	oldDisk.beginTerm()
+	later := oldDisk.uploadTo(1, 0)
+
+	backup.now = oldDisk.now.Add(time.Minute)
+	backup.restore(backup.advanceClock())
+	backup.beginTerm()
+	if backup.recoverFile(later.VolumeId, 1, later.Generation, 1, 2, 3); !backup.isCommitted(1) {
+		t.Fatalf("%v was acknowledged after the delete, and is not recovered", later)
+	}
+}

@@ -101,6 +101,8 @@ type recovery struct {
 	firstFiles   []RecoveredFile
 	keptFiles    map[crypt.FileID]RecoveredFile
 	lastProgress time.Time
+	// recoveredGenerations has, by volume, the generations that this run recorded.
+	recoveredGenerations map[uint64]seqset.Set
 }
 
 // Recover records the files of lost histories that enough online peers list and that pass verification, merges
@@ -117,6 +119,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		Session: s, directory: directory, view: presence.NewView(s.pool, nil), RecoveryOptions: options, lastProgress: time.Now(),
 		peersByVolume: map[uint64][]uint64{}, failedPeerIDs: map[uint64]bool{}, reports: map[uint64]RecoveryReport{},
 		keptFiles: map[crypt.FileID]RecoveredFile{}, unfinishedPeerIDs: map[uint64]bool{}, skippedPeerIDs: map[uint64]bool{},
+		recoveredGenerations: map[uint64]seqset.Set{},
 	}
 	defer r.view.Close()
 	for pass := 1; ; pass++ {
@@ -160,6 +163,7 @@ func (r *recovery) runPass(ctx context.Context) (*RecoveryReport, error) {
 	if err := r.recoverVolumes(ctx, volumeIDs, false); err != nil {
 		return nil, err
 	}
+	r.reportDeletesInOtherVolumes(ctx, volumeIDs)
 	// Content that moved to another volume is a duplicate until the tombstones of its first volume are recorded.
 	if err := r.mergeDuplicates(ctx, volumeIDs); err != nil {
 		return nil, err
@@ -344,6 +348,7 @@ func (r *recovery) recoverVolume(ctx context.Context, volumeID uint64, mergesDup
 		report.DeletedFiles += response.DeletedCount
 		report.MergedFiles += response.MergedCount
 		report.UnconfirmedFiles -= int64(len(r.removeDeletedCopies(ctx, volumeID, batch, response, listed)))
+		r.recordRecoveredGenerations(volumeID, response.RecoveredGenerations)
 		recovered := selectClaims(batch, response.RecoveredGenerations)
 		undeleted := slices.DeleteFunc(slices.Clone(recovered), func(c claim) bool { return !listed.isDeleted(c.fileID, c.generation) })
 		r.recordKeptFiles(ctx, volumeID, slices.Concat(response.KeptFiles, makeEntries(undeleted)), listed)
