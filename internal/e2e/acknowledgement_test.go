@@ -19,6 +19,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -68,6 +69,17 @@ func TestS3CompletionNeedsThreeGroups(t *testing.T) {
 	c.expectError(err, client.ErrNotFound)
 	// A copy is no upload.
 	mustSucceed(c.clients[0].CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("copy"), CopySource: new("archive/completed")}))(t)
+}
+
+func TestS3DuplicateCompletionReplacesLostCopies(t *testing.T) {
+	c := startS3Cluster(t, configureThreeHolders)
+	content, peers := makeContent(100_000), c.listNodes(localcluster.RolePeer)
+	input, setKey := c.uploadParts("completed", content), s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", "completion"))
+	for _, label := range []string{"completion", "duplicate"} {
+		c.erasePacks(peers[1:]...)
+		mustSucceed(c.clients[0].CompleteMultipartUpload(t.Context(), input, setKey))(t)
+		expectS3Value(t, "the copy count after the "+label, len(c.listDiskCopies(c.describeContent(content))), 3)
+	}
 }
 
 func TestS3RepeatedCompletionMustEqualTheFirst(t *testing.T) {

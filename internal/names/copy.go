@@ -79,7 +79,7 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 			return err
 		}
 		if source == destination {
-			if copied, err = s.renewReference(ctx, source, object.Sha256, nil); errors.Is(err, ErrConditionFailed) {
+			if copied, err = s.renewReference(ctx, source, object.Sha256, nil, nil); errors.Is(err, ErrConditionFailed) {
 				return gateway.ErrNotFound // Visit starts again with the newer version.
 			}
 			return err

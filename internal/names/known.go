@@ -34,15 +34,15 @@ func (s *Store) Confirm(ctx context.Context, name Name, sha256 [32]byte) error {
 	if err := s.config.Files.Confirm(ctx, sha256); err != nil {
 		return err
 	}
-	_, err := s.renewReference(ctx, name, sha256[:], nil)
+	_, err := s.renewReference(ctx, name, sha256[:], nil, nil)
 	return err
 }
 
 // renewReference gives an object a new reference, and keeps its description. It fails with ErrConditionFailed unless the
-// name has the content. upload is that content, or nil.
-func (s *Store) renewReference(ctx context.Context, name Name, sha256 []byte, upload *gateway.Upload) (*Object, error) {
+// name has the content. upload is that content, or nil. requestKey is that of objectWrite.
+func (s *Store) renewReference(ctx context.Context, name Name, sha256 []byte, upload *gateway.Upload, requestKey []byte) (*Object, error) {
 	object, _, err := s.writeObject(ctx, objectWrite{
-		change: newPutChange(name, &Object{}, nil), upload: upload,
+		change: newPutChange(name, &Object{}, nil), upload: upload, requestKey: requestKey,
 		checkExisting: func(existing *Object) error {
 			if !bytes.Equal(existing.GetSha256(), sha256) {
 				return fmt.Errorf("%w: %v does not have SHA-256 %x", ErrConditionFailed, name, sha256)

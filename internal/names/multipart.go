@@ -206,8 +206,9 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 }
 
 // RepeatCompletion returns the object that a completion with requestDigest has made, once its copies meet the
-// acknowledgement rule again. It fails with ErrNoUpload if the name has any other object.
-func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte) (*Object, error) {
+// acknowledgement rule again. It fails with ErrNoUpload if the name has any other object. condition is that of
+// the request, and only identifies it.
+func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte, condition *Condition) (*Object, error) {
 	object, err := s.Stat(ctx, name)
 	if err == nil {
 		if object.UploadId == "" || object.UploadId != uploadID {
@@ -221,9 +222,13 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		if upload, err = s.receiveUnlessConfirmed(ctx, object); upload != nil {
 			defer upload.Close()
 		}
+		var requestKey []byte
+		if err == nil {
+			requestKey, err = s.chooseRenewalKey(ctx, name, object, condition)
+		}
 		if err == nil {
 			// An object that was replaced meanwhile was still the result of this request.
-			if _, err = s.renewReference(ctx, name, object.Sha256, upload); errors.Is(err, ErrConditionFailed) {
+			if _, err = s.renewReference(ctx, name, object.Sha256, upload, requestKey); errors.Is(err, ErrConditionFailed) {
 				err = nil
 			}
 		}
@@ -232,6 +237,24 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		err = newNoUploadError(name, uploadID)
 	}
 	return object, err
+}
+
+// chooseRenewalKey returns the request key that CompleteUpload derives for this request. If another attempt has committed
+// object, the shard then keeps its reference: a concurrent move would take a new one for a write. It returns nil if the
+// file lacks that reference, so that the renewal commits.
+func (s *Store) chooseRenewalKey(ctx context.Context, name Name, object *Object, condition *Condition) ([]byte, error) {
+	change := newPutChange(name, nil, condition)
+	change.UploadId = object.UploadId
+	if s.setRequestKey(ctx, change, Name{}); change.RequestKey == nil {
+		return nil, nil
+	}
+	entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
+	shard := s.getFileShard(entry)
+	response, err := callShard(ctx, shard, wire.CheckReferences, &wire.CheckReferencesRequest{Shard: shard.index, References: []*wire.FileReference{entry}})
+	if err != nil || len(response.Missing) > 0 {
+		return nil, err
+	}
+	return change.RequestKey, nil
 }
 
 // receiveWholeFile returns nil unless the file that the parts make up must be stored again.

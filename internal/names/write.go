@@ -32,6 +32,8 @@ type objectWrite struct {
 	upload *gateway.Upload
 	// source is the name that a copy reads.
 	source Name
+	// requestKey, if not nil, replaces the request key that is derived from change.
+	requestKey []byte
 	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
 	// the current object or nil, and must refuse one with other content. An object that it accepts keeps its description.
 	checkExisting func(existing *Object) error
@@ -56,10 +58,13 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, nil, err
 	}
+	switch {
+	case write.requestKey != nil:
+		write.change.RequestKey = write.requestKey
 	// Whether a completion has an upload depends on the file's copies, and its upload ID identifies the content.
-	if write.upload != nil && write.change.Object.UploadId == "" {
+	case write.upload != nil && write.change.Object.UploadId == "":
 		s.setRequestKey(ctx, write.change, write.upload.SHA256)
-	} else {
+	default:
 		s.setRequestKey(ctx, write.change, write.source)
 	}
 	uploadKey := deriveUploadKey(write.change.RequestKey)

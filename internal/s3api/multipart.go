@@ -241,7 +241,8 @@ func (h *Handler) completeUpload(e *exchange) error {
 		}
 		if errors.Is(err, names.ErrNoUpload) {
 			// A client repeats the request when the response was lost.
-			object, err = h.Names.RepeatCompletion(e.ctx, e.name, e.getUploadID(), computeMultipartEntityTag(request.Part), requestDigest)
+			condition, _ := parseCondition(e.request.Header) // No attempt with an invalid condition has committed.
+			object, err = h.Names.RepeatCompletion(e.ctx, e.name, e.getUploadID(), computeMultipartEntityTag(request.Part), requestDigest, condition)
 		}
 		return err
 	})

@@ -8,6 +8,10 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/auth"
@@ -107,4 +111,67 @@ func TestMoveOntoEqualContentDiscardsNoMetadata(t *testing.T) {
 		t.Errorf("the modification time is %v; expected %v", moved.ModTime, destination.ModTime)
 	}
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
+}
+
+// completeWithIdempotencyKey returns a completed upload whose further completions are attempts of the same request.
+func (c testCluster) completeWithIdempotencyKey(key string, content []byte, options ...func(*s3.Options)) *multipartUpload {
+	upload := c.prepareUpload(c.NewS3Client(0), key, content)
+	upload.api = s3.New(upload.api.Options(), append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", key)))...)
+	c.Require(upload.sendCompletion())
+	return upload
+}
+
+func TestMoveKeepsSourceOnlyAfterNewWrite(t *testing.T) {
+	c := startCluster(t)
+	for key, test := range map[string]struct {
+		options        []func(*s3.Options)
+		sendRequest    func(*multipartUpload) error
+		expectedStatus int
+	}{
+		"duplicate-completion": {sendRequest: (*multipartUpload).sendCompletion, expectedStatus: http.StatusNotFound},
+		"duplicate-conditional-completion": {
+			options:     []func(*s3.Options){s3.WithAPIOptions(smithyhttp.SetHeaderValue("If-Match", "*"))},
+			sendRequest: (*multipartUpload).sendCompletion, expectedStatus: http.StatusNotFound,
+		},
+		"new-completion": {expectedStatus: http.StatusOK, sendRequest: func(upload *multipartUpload) error {
+			upload.api = upload.NewS3Client(0)
+			return upload.sendCompletion()
+		}},
+		"confirmation": {expectedStatus: http.StatusOK, sendRequest: func(upload *multipartUpload) error {
+			_, err := upload.API.ConfirmObject(upload.T.Context(), upload.statObject(*upload.key))
+			return err
+		}},
+	} {
+		c.runSubtest(key, func(c testCluster) {
+			content, destination := makeContent(), names.Name{Bucket: bucket, Key: "moved-" + key}
+			c.putObject(key, makeContent())
+			upload := c.completeWithIdempotencyKey(key, content, test.options...)
+			store := c.openStore(&interceptingCluster{Cluster: c.Client(), matches: isNameChange,
+				intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+					c.Require(test.sendRequest(upload))
+					return deliver()
+				},
+			})
+			options := names.TransferOptions{IsMove: true, CheckSource: func(*names.Object) error { return nil }}
+			_, err := store.Transfer(c.T.Context(), names.Name{Bucket: bucket, Key: key}, destination, options)
+			c.Require(err)
+			c.requireContent(makeObjectPath(destination.Key), content)
+			c.RequireStatus(test.expectedStatus, http.MethodHead, makeObjectPath(key), nil)
+			c.deleteObject(key)
+			c.deleteObject(destination.Key)
+			c.waitForDeletion(content)
+		})
+	}
+}
+
+func TestDuplicateCompletionReplacesMissingReference(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	upload := c.completeWithIdempotencyKey("video", content)
+	c.putObject("other", content)
+	c.removeReference("video")
+	c.Require(upload.sendCompletion())
+	// The sweep removes the released references, which could otherwise keep the file.
+	c.Require(c.openStore(c.Client()).Sweep(t.Context(), time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
+	c.deleteObject("other")
+	c.requireContent(makeObjectPath("video"), content)
 }
