@@ -30,6 +30,8 @@ type fileSlot struct {
 	isEmptyAfterRollback bool
 	// isUnwritten is set for a slot of listUnwrittenSlots, unless the job frees a slot for a repair.
 	isUnwritten bool
+	// isUnmarkable is set for a peer of listUnmarkablePeers that accepts no writes, so that its copy cannot confirm an upload.
+	isUnmarkable bool
 }
 
 // getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
@@ -87,6 +89,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 
 			isEmptyAfterRollback: splitBy(j.listEmptyRestoredSlots(volume, holder)),
 			isUnwritten:          !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder)),
+			isUnmarkable:         !peer.Accepting && slices.Contains(j.unmarkablePeerIDs, peer.ID),
 		})
 	}
 	return files, slots
@@ -134,12 +137,16 @@ func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
 }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
-// Either readable copies in three groups remain, or three groups do not fit in the copy limit and the eviction brings them closer.
+// If readable copies in three groups remain, the upload needs an eviction only for an excess, or if too few of them can be marked.
+// Otherwise three groups must not fit in the copy limit, and the eviction must bring them closer.
 func (j *trimJob) canReplaceCopy(table *roster.Table, slots, others []fileSlot) bool {
 	// A holder that failed the upload but returned its copy has not lost its group.
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
-	if countSlotGroups(table, others, func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }) == wire.AcknowledgementGroups {
-		return true
+	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
+	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
+		canConfirm := func(slot fileSlot) bool { return isIntact(slot) && !slot.isUnmarkable }
+		hasExcess := len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
+		return hasExcess || countSlotGroups(table, slots, canConfirm) < wire.AcknowledgementGroups
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
 	return groupCount+freeCount < wire.AcknowledgementGroups && countSlotGroups(table, others, isWorking) == groupCount

@@ -37,8 +37,8 @@ type trimJob struct {
 	isForUpload bool
 	// isForRepair evicts only the slots of distrusted peers, and damaged copies.
 	isForRepair bool
-	// failedPeerIDs failed that upload.
-	failedPeerIDs []uint64
+	// failedPeerIDs failed that upload. They include unmarkablePeerIDs, the result of listUnmarkablePeers.
+	failedPeerIDs, unmarkablePeerIDs []uint64
 
 	// unresponsivePeerIDs failed an order of this job.
 	unresponsivePeerIDs []uint64

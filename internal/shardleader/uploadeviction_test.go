@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,44 @@ func TestUploadReplacesUnreadableCopyWithoutFreeSlot(t *testing.T) {
 		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
 		s.require(err)
 		s.requireDiskCopies(file, holders[1:]...)
+	})
+}
+
+// All peers stall during a repeated upload, whose replacement targets take the free slots. Only the holders resume.
+func TestUploadEvictsNoCopyWhileVerifiedCopiesSpanThreeGroups(t *testing.T) {
+	runSimulation(t, layout{24, 12, 5, 2}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: slices.Clone(holders[1:])}
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		for _, target := range answer.Targets {
+			if !target.HasCopy {
+				s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, target.PeerId)
+				request.FailedPeerIds = append(request.FailedPeerIds, target.PeerId)
+			}
+		}
+		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The request may be refused.
+		s.requireDiskCopies(file, holders...)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+	})
+}
+
+// Two of four holders are read-only. They answer the removal probe, as peers of an earlier release do.
+func TestUploadEvictsCopyIfVerifiedHoldersCannotStoreMarks(t *testing.T) {
+	runMarkSimulation(t, layout{24, 12, 4, 0}, func(s *simulation, file *simulatedFile) {
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.refusesWrites, peer.isNotAccepting, peer.refusesOrders = true, true, true }, holders[:2]...)
+		if err := s.commitFile(file); err == nil {
+			s.t.Fatal("the commit succeeded with two marks")
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, holders[:2]...)
+		_, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: volumeFileSize})
+		s.require(err)
+		if copies := s.listDiskCopies(file); len(copies) != 3 || !slices.Equal(copies[1:], holders[2:]) {
+			s.t.Fatalf("the copies are on %v; expected one of %v, and %v", copies, holders[:2], holders[2:])
+		}
 	})
 }

@@ -213,9 +213,10 @@ func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, 
 				}
 			}
 		}
+		unmarkablePeerIDs := l.listUnmarkablePeers(volume, file.Generation)
 		job := &trimJob{
 			Leader: l, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
-			isForUpload: true, failedPeerIDs: append(l.listUnmarkablePeers(volume, file.Generation), failedPeerIDs...),
+			isForUpload: true, failedPeerIDs: slices.Concat(unmarkablePeerIDs, failedPeerIDs), unmarkablePeerIDs: unmarkablePeerIDs,
 		}
 		return nil, job.run(term)
 	})
