@@ -282,7 +282,12 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 			if files, err = l.excludeMarkedFiles(ctx, holderKey{volume.ID, holder.PeerID}, files); err != nil {
 				return err
 			}
+			earlierMACs, err := l.makeEarlierMACs(volume, holder, files)
+			if err != nil {
+				return err
+			}
 			request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)
+			request.Files = append(request.Files, earlierMACs...)
 		}
 		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)
