@@ -20,3 +20,6 @@ A third model tester passed the check in three ways, and found a fourth in the c
 | `**/c.jpg` matches at two depths. | Fixed: two files count at any depth. A directory does not, because `put 1998/c.jpg 1998/` is ordinary use. | The same |
 | The check of the bucket fails. | Fixed: so does the command. | `TestWildcardCheckFailsIfBucketIsUnknown` |
 | `scans/*.txt scans/*/` | No fix exists: its arguments are those of a documented upload into a prefix. | |
+
+A fourth found that two names of one file passed as one path, and two regressions of that fix. All are fixed: a dangling link can be a bucket's mirror on an unmounted drive, and the check
+lists the buckets, because an absent one gets 503 before `recover` (`TestWildcardCheckNeedsOnlyListOfBuckets`).

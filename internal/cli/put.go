@@ -122,23 +122,24 @@ func (r *batchRun) isWildcardExpansion(ctx context.Context, first, second, bucke
 		// A shell also matches a dangling symbolic link.
 		secondInfo, secondErr = os.Lstat(second)
 	}
-	if bothExist := firstErr == nil && secondErr == nil; !bothExist || os.SameFile(firstInfo, secondInfo) {
+	if bothExist := firstErr == nil && secondErr == nil; !bothExist {
 		return false, nil
 	}
-	isFileBesideMirror := !firstInfo.IsDir() && secondInfo.IsDir() && (second == bucket || strings.HasSuffix(second, "/"))
+	if os.SameFile(firstInfo, secondInfo) && (firstInfo.IsDir() || strings.EqualFold(firstInfo.Name(), secondInfo.Name())) {
+		return false, nil
+	}
+	mayBeDirectory := !secondInfo.Mode().IsRegular()
+	isFileBesideMirror := !firstInfo.IsDir() && mayBeDirectory && (second == bucket || strings.HasSuffix(second, "/"))
 	first, second = filepath.Clean(first), filepath.Clean(second)
 	if filepath.Dir(first) == filepath.Dir(second) && !isFileBesideMirror {
 		return true, nil
 	}
 	separator := string(filepath.Separator)
-	if (firstInfo.IsDir() || secondInfo.IsDir()) && strings.Count(first, separator) != strings.Count(second, separator) {
+	if (firstInfo.IsDir() || mayBeDirectory) && strings.Count(first, separator) != strings.Count(second, separator) {
 		return false, nil
 	}
-	err := r.checkBucket(ctx, bucket)
-	if errors.Is(err, client.ErrNotFound) {
-		return true, nil
-	}
-	return false, err
+	hasBucket, err := r.hasBucket(ctx, bucket)
+	return !hasBucket, err
 }
 
 func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime time.Time, destination client.Name) error {
@@ -219,10 +220,15 @@ func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
-// ensureBucket lists the buckets, because checkBucket fails for an absent one while the catalog may have lost names.
-func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
+// hasBucket lists the buckets, because checkBucket fails for an absent one while the catalog may have lost names.
+func (r *batchRun) hasBucket(ctx context.Context, bucket string) (bool, error) {
 	buckets, err := r.archive.ListBuckets(client.AllowIncompleteListings(ctx))
-	if err != nil || slices.ContainsFunc(buckets, func(other client.Bucket) bool { return other.Name == bucket }) {
+	return slices.ContainsFunc(buckets, func(other client.Bucket) bool { return other.Name == bucket }), err
+}
+
+func (r *batchRun) ensureBucket(ctx context.Context, bucket string) error {
+	hasBucket, err := r.hasBucket(ctx, bucket)
+	if err != nil || hasBucket {
 		return err
 	}
 	if r.options.IsDryRun {

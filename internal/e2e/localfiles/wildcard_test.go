@@ -54,10 +54,12 @@ func TestPutRefusesWildcardOfDirectoryAndFile(t *testing.T) {
 
 func TestPutRefusesWildcardWithDanglingLinkOrAtTwoDepths(t *testing.T) {
 	c := startCluster(t, "b.jpg")
-	for _, path := range []string{"family/a.jpg", "1998/c.jpg", "1999/june/c.jpg"} {
+	for _, path := range []string{"family/a.jpg", "1998/c.jpg", "1999/june/c.jpg", "d.jpg"} {
 		c.writeFile(path, path)
 	}
 	c.Require(os.Symlink("absent", filepath.Join(c.directory, "family/b.jpg")))
+	c.Require(os.Symlink("a.jpg", filepath.Join(c.directory, "family/alias.jpg")))
+	c.Require(os.Symlink("absent", filepath.Join(c.directory, "unmounted")))
 	for _, test := range []struct {
 		source, destination string
 		expected            cliutil.ExitCode
@@ -65,6 +67,10 @@ func TestPutRefusesWildcardWithDanglingLinkOrAtTwoDepths(t *testing.T) {
 		{"family/a.jpg", "family/b.jpg", cliutil.ExitUsage},
 		{"1998/c.jpg", "1999/june/c.jpg", cliutil.ExitUsage},
 		{"1998/c.jpg", "1998/", cliutil.ExitSuccess},
+		{"family/a.jpg", "family/alias.jpg", cliutil.ExitUsage},
+		{"family/a.jpg", "family/a.jpg", cliutil.ExitSuccess},
+		{"d.jpg", "s3://unmounted", cliutil.ExitSuccess},
+		{"d.jpg", "unmounted", cliutil.ExitSuccess},
 	} {
 		command := c.NewCommand("put", "--overwrite", test.source, test.destination)
 		command.Dir = c.directory
