@@ -30,6 +30,7 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 	t.meta.Epoch, t.meta.RestoreTimeMs, t.meta.History = epoch, restoreTime.UnixMilli(), &wire.ShardHistory{}
 	t.forgetHashDeletes()
 	t.beginRollback(restoreTime)
+	t.meta.EpochBase = t.meta.GenerationBase
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
 		t.restoreVolume(volume)

@@ -33,8 +33,12 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 	switch command := command.Command.(type) {
 	case *wire.HistoryCommand_BeginTermId:
 		t.write(makeKey(prefixTermEnd, t.meta.History.TermId), wrapperspb.UInt64(t.meta.History.ChangeCount))
-		t.meta.History.TermId = command.BeginTermId
 		t.advanceNumberBases(now)
+		// The time of a restore is from the operator's clock, which may be behind those of the replaced epoch's leaders.
+		if t.meta.History.TermId == 0 && t.meta.EpochBase != 0 {
+			t.meta.EpochBase = t.meta.GenerationBase
+		}
+		t.meta.History.TermId = command.BeginTermId
 		t.skipEarlierVolumes()
 	case *wire.HistoryCommand_BeginRollback:
 		if t.applyDetectedRollback(command.BeginRollback.LostPosition, now) && command.BeginRollback.ClosesPublicBuckets && t.meta.Shard == 0 {
@@ -66,8 +70,8 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 	if hasHigherBase(position, meta) {
 		return true, nil
 	}
-	// Another epoch means a restore, which records its own rollback.
-	if position.TermId == 0 || position.Epoch != meta.Epoch || position.TermId == meta.History.GetTermId() {
+	// A restore records its own rollback. A position of a later epoch shows a return to the disks from before a restore.
+	if position.TermId == 0 || precedesRestore(position, meta) || position.TermId == meta.History.GetTermId() {
 		return false, nil
 	}
 	// A lost history can have many terms, and a witness of any of them can return late. A position without a base is
@@ -78,6 +82,12 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 	termEnd := &wrapperspb.UInt64Value{}
 	_, err := readRecord(reader, makeKey(prefixTermEnd, position.TermId), termEnd)
 	return err == nil && position.ChangeCount > termEnd.Value, err
+}
+
+// precedesRestore reports whether position is of another epoch, and its term began before the last restore in meta.
+// That is assumed of a position without a base, which is from a leader of an earlier release.
+func precedesRestore(position *wire.HistoryPosition, meta *catalogpb.ShardMeta) bool {
+	return position.Epoch != meta.Epoch && position.GenerationBase <= meta.EpochBase
 }
 
 // applyDetectedRollback treats the volumes of earlier terms as a restore does. lostPosition may be nil.

@@ -181,8 +181,10 @@ type ShardMeta struct {
 	ProvenRollbackBase uint64 `protobuf:"varint,61,opt,name=proven_rollback_base,json=provenRollbackBase,proto3" json:"proven_rollback_base,omitempty"`
 	// The counter of the first volume that the current term may create, or zero if the term began before catalog version 3.
 	FirstVolumeCounter uint64 `protobuf:"varint,62,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// generation_base after the last restore and its first term. It is zero without a restore, or after one by an earlier release.
+	EpochBase     uint64 `protobuf:"varint,63,opt,name=epoch_base,json=epochBase,proto3" json:"epoch_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardMeta) Reset() {
@@ -323,6 +325,13 @@ func (x *ShardMeta) GetProvenRollbackBase() uint64 {
 func (x *ShardMeta) GetFirstVolumeCounter() uint64 {
 	if x != nil {
 		return x.FirstVolumeCounter
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetEpochBase() uint64 {
+	if x != nil {
+		return x.EpochBase
 	}
 	return 0
 }
@@ -2218,7 +2227,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\xff\x04\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\x9e\x05\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2236,7 +2245,9 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\ahistory\x18+ \x01(\v2\x1b.holdfast.wire.ShardHistoryR\ahistory\x12'\n" +
 	"\x0fcatalog_version\x18< \x01(\rR\x0ecatalogVersion\x120\n" +
 	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\x120\n" +
-	"\x14first_volume_counter\x18> \x01(\x04R\x12firstVolumeCounter\"~\n" +
+	"\x14first_volume_counter\x18> \x01(\x04R\x12firstVolumeCounter\x12\x1d\n" +
+	"\n" +
+	"epoch_base\x18? \x01(\x04R\tepochBase\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/wire"
+)
+
+func (s *testShard) beginTermAt(termID uint64, now time.Time) *wire.HistoryPosition {
+	s.execute(&wire.HistoryCommand{TimeMs: now.UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: termID}})
+	return s.getHistoryPosition()
+}
+
+func (s *testShard) reportPositionAt(position *wire.HistoryPosition, now time.Time) (isRollbackRecorded bool) {
+	previousTimeMs := s.GetMeta().History.RollbackTimeMs
+	s.execute(&wire.HistoryCommand{
+		TimeMs: now.UnixMilli(), Command: &wire.HistoryCommand_BeginRollback{BeginRollback: &wire.BeginRollback{LostPosition: position}},
+	})
+	return s.GetMeta().History.RollbackTimeMs != previousTimeMs
+}
+
+func TestReturnToEarlierEpochRecordsOneRollback(t *testing.T) {
+	earlier, restored := openTestShard(t), openTestShard(t)
+	defer earlier.close()
+	defer restored.close()
+	earlier.beginTermAt(7, testRestoreTime.Add(-time.Hour))
+	restored.restore(testRestoreTime)
+	position := restored.beginTermAt(8, testRestoreTime)
+
+	// The second iteration returns to the restored disks, which lack the term of the first.
+	for index, shard := range []*testShard{earlier, restored} {
+		now := testRestoreTime.AddDate(0, 0, index+1)
+		shard.beginTermAt(uint64(9+index), now)
+		if !shard.reportPositionAt(position, now) {
+			t.Fatalf("epoch %d recorded no rollback for position {%v}", shard.GetMeta().Epoch, position)
+		}
+		if shard.reportPositionAt(position, now) {
+			t.Fatalf("epoch %d recorded a second rollback for position {%v}", shard.GetMeta().Epoch, position)
+		}
+		position = shard.getHistoryPosition()
+	}
+}
+
+func TestLateWitnessOfReplacedEpochRecordsNoRollback(t *testing.T) {
+	for name, offsets := range map[string]struct{ backupTerm, restore time.Duration }{
+		"correct clocks":             {backupTerm: -24 * time.Hour},
+		"operator's clock is behind": {backupTerm: -24 * time.Hour, restore: -time.Hour},
+		"backup's base is ahead":     {backupTerm: 24 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, restored := openTestShard(t), openTestShard(t)
+			defer lost.close()
+			defer restored.close()
+			positions := []*wire.HistoryPosition{
+				{Epoch: lost.GetMeta().Epoch, TermId: 6, ChangeCount: 1},
+				lost.beginTermAt(7, testRestoreTime.Add(offsets.backupTerm)),
+				lost.beginTermAt(8, testRestoreTime.Add(-time.Second)),
+			}
+			restored.beginTermAt(7, testRestoreTime.Add(offsets.backupTerm))
+			restored.restore(testRestoreTime.Add(offsets.restore))
+			restored.beginTermAt(9, testRestoreTime)
+			now := testRestoreTime.AddDate(0, 1, 0)
+			restored.beginTermAt(10, now)
+			for _, position := range positions {
+				if restored.reportPositionAt(position, now) {
+					t.Errorf("position {%v} was recorded as a rollback; expected the restore to account for it", position)
+				}
+			}
+		})
+	}
+}
