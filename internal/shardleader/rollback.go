@@ -95,7 +95,7 @@ func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.
 			return err
 		}
 	}
-	h.waitForCatalogVersion3(ctx)
+	// No wait for version 3: until the record, recover can delete what a gateway of an earlier release acknowledges.
 	h.raiseShardVersion(ctx)
 	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: isNew && h.canProposeBases()}
 	result, err := h.commitHistoryCommand(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_BeginRollback{BeginRollback: command}})

@@ -4,28 +4,12 @@ package shardleader
 
 import (
 	"context"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
-
-const versionPollInterval = 20 * time.Millisecond
-
-// waitForCatalogVersion3 lets a rollback be recorded under the rules of that version. It waits only while requests wait
-// for the history's confirmation, so at most witnessReportTimeout.
-func (h *historyMonitor) waitForCatalogVersion3(ctx context.Context) {
-	// The margin is for the commands that must commit before those requests continue.
-	deadline := h.witnesses.reportDeadline.Add(-witnessReportTimeout / 4)
-	for !h.canProposeBases() && !h.witnesses.isConfirmed() && time.Now().Before(deadline) {
-		if !syncutil.Sleep(ctx, versionPollInterval) {
-			return
-		}
-	}
-}
 
 // closePublicBuckets has the effect of BeginRollback.ClosesPublicBuckets, with commands of catalog version 2. Each is a
 // compare-and-swap, so it repeats until no bucket is public.

@@ -90,12 +90,21 @@ func runVersion3RuleChecks(t *testing.T, raiseDelay time.Duration, report func(*
 	}
 }
 
-func TestRollbackToVersion2AwaitsVersion3(t *testing.T) {
-	runVersion3RuleChecks(t, time.Second, func(t *testing.T, err error) { testutil.RequireNoError(t, err) })
+func TestRollbackToVersion2IsRecordedWithoutDelay(t *testing.T) {
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		s.rollBackToVersion2(time.Hour)
+		if delay := witnessReportTimeout - time.Until(s.leader.Load().witnesses.reportDeadline); delay > 0 {
+			s.t.Errorf("the rollback was recorded %v after the term's start; expected no delay", delay)
+		}
+	})
+}
+
+func TestRollbackToVersion2AfterRaiseHasRulesOfVersion3(t *testing.T) {
+	runVersion3RuleChecks(t, -time.Second, func(t *testing.T, err error) { testutil.RequireNoError(t, err) })
 }
 
 func TestRollbackToVersion2WithLateCoordinator(t *testing.T) {
-	runVersion3RuleChecks(t, 8*time.Second, func(t *testing.T, err error) {
+	runVersion3RuleChecks(t, time.Second, func(t *testing.T, err error) {
 		testutil.ExpectFailure(t, "a rollback that is recorded at catalog version 2 lacks the rules of version 3", err)
 	})
 }
