@@ -89,7 +89,11 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 		result, err := s.commitChange(ctx, shard, change, nil)
 		if err == nil {
-			s.removeReplacedReferences(ctx, result.References)
+			unused := result.References
+			if result.IsRepeated && result.HasReleased {
+				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
+			}
+			s.removeReplacedReferences(ctx, unused)
 			return cmp.Or(result.Object, change.Object), result, nil
 		}
 		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
