@@ -54,6 +54,7 @@ func (s *Session) listWitnessInstances(ctx context.Context, directory *wire.Dire
 // does not show that: it may be of a history that a rollback lost before the expulsion. So it must come from a process
 // that had the backup's directory. Every gateway must agree, because any may have a later expulsion with the lower count.
 func (s *Session) repeatReadmissions(ctx context.Context, directory *wire.Directory, backup *Backup) {
+	peerIDs, invitationIDs := slices.Clone(directory.RevokedPeerIds), slices.Clone(directory.RevokedInvitationIds)
 	witnesses := s.listInstanceDirectories(ctx, directory)
 	maps.DeleteFunc(witnesses, func(instanceID uint64, _ *wire.Directory) bool {
 		return !slices.Contains(backup.witnessInstanceIDs, instanceID)
@@ -63,12 +64,18 @@ func (s *Session) repeatReadmissions(ctx context.Context, directory *wire.Direct
 			applyReadmissions(directory, slices.Collect(maps.Values(witnesses)), answers)
 		}
 	}
-	const message = "the backup's expulsion stays; if it was undone after the backup, run holdfast readmit again"
-	for _, id := range directory.RevokedPeerIds {
-		s.logger.Warn(message, "peer_id", fmt.Sprintf("%016x", id))
-	}
-	for _, id := range directory.RevokedInvitationIds {
-		s.logger.Warn(message, "invitation_id", fmt.Sprintf("%016x", id))
+	s.logExpulsions("peer_id", peerIDs, directory.RevokedPeerIds)
+	s.logExpulsions("invitation_id", invitationIDs, directory.RevokedInvitationIds)
+}
+
+// logExpulsions logs each of backupIDs under key, and whether it is among remainingIDs.
+func (s *Session) logExpulsions(key string, backupIDs, remainingIDs []uint64) {
+	for _, id := range backupIDs {
+		message := "the gateways show a readmission after the backup; if it was revoked again, run holdfast revoke again"
+		if slices.Contains(remainingIDs, id) {
+			message = "the backup's expulsion stays; if it was undone after the backup, run holdfast readmit again"
+		}
+		s.logger.Warn(message, key, fmt.Sprintf("%016x", id))
 	}
 }
 
