@@ -89,6 +89,7 @@ func TestNginxExample(t *testing.T) {
 	expectResponse("403", "DELETE", "/photo")
 	expectResponse("400", "GET", "/../archive/letter")
 	t.Run("HungGateway", func(t *testing.T) { c.checkNginxWithHungGateway(t, program) })
+	t.Run("SlowVisitor", func(t *testing.T) { c.checkNginxFollowsVisitor(t, program) })
 	c.runClient(cliutil.ExitSuccess, "bucket", "set", "gallery", "--public-read=false")
 	expectResponse("403", "GET", "/photo")
 }
