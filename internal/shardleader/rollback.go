@@ -86,18 +86,17 @@ func (h *historyMonitor) run(ctx context.Context) {
 }
 
 // recordRollback commits a rollback that a witness's lostPosition shows or, if that is nil, the peers' packs.
+// It always closes the public buckets, although packs may be those of peers that missed an earlier recovery.
 func (h *historyMonitor) recordRollback(ctx context.Context, lostPosition *wire.HistoryPosition) error {
-	// Peers that return late show the same rollback again, after which the operator may have opened the buckets.
-	isNew := lostPosition != nil || h.Shard.GetMeta().History.GetRollbackTimeMs() == 0
 	// This comes first, because a witness repeats its report only until the rollback is on record.
-	if isNew && !h.canProposeBases() {
+	if !h.canProposeBases() {
 		if err := h.closePublicBuckets(ctx); err != nil {
 			return err
 		}
 	}
 	// No wait for version 3: until the record, recover can delete what a gateway of an earlier release acknowledges.
 	h.raiseShardVersion(ctx)
-	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: isNew && h.canProposeBases()}
+	command := &wire.BeginRollback{LostPosition: lostPosition, ClosesPublicBuckets: h.canProposeBases()}
 	result, err := h.commitHistoryCommand(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_BeginRollback{BeginRollback: command}})
 	if err != nil {
 		return err

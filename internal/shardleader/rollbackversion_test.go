@@ -15,6 +15,16 @@ import (
 // rollBackToVersion2 records a rollback to a shard of catalog version 2 with a public bucket and a pending upload. The root
 // group raises the version raiseDelay after the start. earlyPosition is of another term of the lost history.
 func (s *simulation) rollBackToVersion2(raiseDelay time.Duration) (pending *simulatedFile, earlyPosition *wire.HistoryPosition) {
+	pending, _, position := s.restartAtVersion2(raiseDelay)
+	s.reportPosition("gateway", position)
+	if !s.group.shard.GetMeta().History.MayLackNames {
+		s.t.Fatal("no rollback is on record")
+	}
+	return pending, &wire.HistoryPosition{Epoch: position.Epoch, TermId: position.TermId + 1, ChangeCount: position.ChangeCount}
+}
+
+// restartAtVersion2 is rollBackToVersion2 without the report of lostPosition.
+func (s *simulation) restartAtVersion2(raiseDelay time.Duration) (pending, committed *simulatedFile, lostPosition *wire.HistoryPosition) {
 	configureVersion := func(raiseTime time.Time, listGateways func() []string) {
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.ListGateways = listGateways
@@ -28,6 +38,7 @@ func (s *simulation) rollBackToVersion2(raiseDelay time.Duration) (pending *simu
 	s.leader.Load().waitForTerm()
 	record := &wire.BucketRecord{State: wire.BucketRecord_STATE_ACTIVE, Version: 1, Settings: &wire.BucketSettings{PublicRead: true, MaxAgeS: 7}}
 	s.require(s.applyNameCommand(&wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{Bucket: "family", Record: record}}}))
+	committed = s.uploadFiles(1, volumeFileSize)[0]
 	pending, err := s.storeFile(nil, volumeFileSize, 3)
 	s.require(err)
 	position := s.leader.Load().GetPosition()
@@ -38,11 +49,7 @@ func (s *simulation) rollBackToVersion2(raiseDelay time.Duration) (pending *simu
 	s.stopLeader()
 	configureVersion(time.Now().Add(raiseDelay), func() []string { return []string{"gateway"} })
 	s.startLeader()
-	s.reportPosition("gateway", position)
-	if !s.group.shard.GetMeta().History.MayLackNames {
-		s.t.Fatal("no rollback is on record")
-	}
-	return pending, &wire.HistoryPosition{Epoch: position.Epoch, TermId: position.TermId + 1, ChangeCount: position.ChangeCount}
+	return pending, committed, position
 }
 
 func TestRollbackToVersion2ClosesPublicBuckets(t *testing.T) {
@@ -107,4 +114,32 @@ func TestRollbackToVersion2WithLateCoordinator(t *testing.T) {
 	runVersion3RuleChecks(t, time.Second, func(t *testing.T, err error) {
 		testutil.ExpectFailure(t, "a rollback that is recorded at catalog version 2 lacks the rules of version 3", err)
 	})
+}
+
+func TestRecoverKeepsRepeatedUploadAtVersion2(t *testing.T) {
+	for name, isRecorded := range map[string]bool{"after the record": true, "before the record": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+				_, deleted, position := s.restartAtVersion2(time.Hour)
+				if isRecorded {
+					s.reportPosition("gateway", position)
+				}
+				repeated, err := s.storeFile(deleted.id, volumeFileSize, 3)
+				s.require(err)
+				s.require(s.commitFile(repeated))
+				s.reportPosition("gateway", position)
+				tombstones := []*wire.FileEntry{{FileId: deleted.id, Generation: deleted.generation}}
+				response, err := s.leader.Load().RecoverVolume(s.t.Context(), &wire.RecoverVolumeRequest{VolumeId: deleted.volumeID, RemovedFiles: tombstones})
+				s.require(err)
+				var symptom error
+				if response.DeletedCount > 0 {
+					symptom = errors.New("the tombstone of an earlier delete ended the acknowledged file")
+				}
+				if !isRecorded {
+					testutil.ExpectFailure(s.t, "an upload at catalog version 2 precedes the record of a rollback", symptom)
+				}
+				s.require(symptom)
+			})
+		})
+	}
 }
