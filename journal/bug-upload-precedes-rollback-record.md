@@ -9,7 +9,7 @@ A [wait for version 3](bug-rollback-to-earlier-catalog-version.md) raised that t
 **Cause.** The old disks have the deleted generation as live, so the upload uses it again. Version 2 has no acknowledgement numbers, and sets `IsReacknowledged` only after
 the rollback is on record. Before that, nothing tells `recover` that the upload followed the tombstones. A gateway of an earlier release sends no position with its uploads.
 
-**Attempts.** The wait was removed, which shortens the interval but does not end it. Nothing else was built. Refusing uploads between the detection and the record would leave
+**Attempts.** The wait was removed, which shortens the interval but does not end it: one of three runs then lost one file. Nothing else was built. Refusing uploads between the detection and the record would leave
 those before the detection. Making every acknowledgement at version 2 await the history's confirmation might cover those, and was not tried for lack of time.
 
 **Tests.** `TestRollbackToVersion2IsRecordedWithoutDelay` in `internal/shardleader`. The case `before the record` of `TestRecoverKeepsRepeatedUploadAtVersion2` is expected to fail.
