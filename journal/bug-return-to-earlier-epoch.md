@@ -13,6 +13,9 @@ Only a position at or below it precedes the restore. Any other is checked like o
 
 **Rejected.** Deriving the base from the time of the restore: a late witness would cause a false rollback if the backup's base was ahead of that time.
 
+**Regression.** Another model tester undid an upgrade with a released program's restore, which stores no base, and upgraded again. That recorded a false rollback.
+For such a restore, its time now gives the base (`TestRestoreByEarlierReleaseAccountsForEarlierEpochs`).
+
 **Tests.** `TestReturnToEarlierEpochRecordsOneRollback` and `TestLateWitnessOfReplacedEpochRecordsNoRollback` in `internal/catalog`.
 
 **Cost.** One field in a shard's metadata. Such a return closes the public buckets and needs `recover`, like any start from old disks.

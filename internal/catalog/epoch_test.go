@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/wire"
 )
 
@@ -68,5 +70,20 @@ func TestLateWitnessOfReplacedEpochRecordsNoRollback(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRestoreByEarlierReleaseAccountsForEarlierEpochs(t *testing.T) {
+	other, restored := openTestShard(t), openTestShard(t)
+	defer other.close()
+	defer restored.close()
+	restored.restore(testRestoreTime)
+	meta := proto.CloneOf(restored.GetMeta())
+	meta.EpochBase = 0
+	for index, offset := range []time.Duration{-time.Hour, time.Hour} {
+		position := other.beginTermAt(uint64(7+index), testRestoreTime.Add(offset))
+		if isEarlier := precedesRestore(position, meta); isEarlier != (offset < 0) {
+			t.Errorf("precedesRestore is %t for a term that began %v after the restore", isEarlier, offset)
+		}
 	}
 }

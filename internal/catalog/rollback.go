@@ -87,7 +87,12 @@ func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *w
 // precedesRestore reports whether position is of another epoch, and its term began before the last restore in meta.
 // That is assumed of a position without a base, which is from a leader of an earlier release.
 func precedesRestore(position *wire.HistoryPosition, meta *catalogpb.ShardMeta) bool {
-	return position.Epoch != meta.Epoch && position.GenerationBase <= meta.EpochBase
+	epochBase := meta.EpochBase
+	// The restore of an earlier release stored only its time.
+	if epochBase == 0 && meta.RestoreTimeMs != 0 {
+		epochBase = computeGenerationBase(time.UnixMilli(meta.RestoreTimeMs))
+	}
+	return position.Epoch != meta.Epoch && position.GenerationBase <= epochBase
 }
 
 // applyDetectedRollback treats the volumes of earlier terms as a restore does. lostPosition may be nil.
