@@ -75,7 +75,8 @@ func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBuc
 func (s *Store) startPublicScan() <-chan singleflight.Result {
 	return s.publicScans.DoChan("", func() (any, error) {
 		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, scannedAt: time.Now()}
-		buckets, err := s.ListBuckets(AllowIncompleteListings(s.ctx))
+		// An old disk may lack the closing of a bucket. Recording the rollback closes them all.
+		buckets, err := s.ListBuckets(context.WithValue(AllowIncompleteListings(s.ctx), confirmedHistoryKey{}, true))
 		if err != nil {
 			return nil, err
 		}
