@@ -12,6 +12,8 @@
 **Fix.** A leader closes the public buckets with every rollback that it records (`TestSecondRollbackWithoutPositionClosesPublicBuckets` in `internal/shardleader`).
 
 **Cost.** If peers return with forgotten files of shard 0 after its recovery has ended, the buckets must be opened again.
+Another model tester showed the same after `recover --min-copies 1`, and after the delete of a forgotten file that had been uploaded again (`TestLateRecoveryKeepsReopenedBucketPublic`, expected to fail).
+That regression was kept and no fix was tried, because a closed bucket that is served is worse than an open one that is refused.
 
 **Open.** No fix of the second case was tried, for lack of time. The shard does not record whether a rollback closed its buckets.
 `TestRollbackThatEarlierReleaseRecordedClosesPublicBuckets` is expected to fail.

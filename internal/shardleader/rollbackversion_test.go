@@ -143,3 +143,15 @@ func TestRecoverKeepsRepeatedUploadAtVersion2(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackToVersion2RaisesVersionThatArrivedInItsTerm(t *testing.T) {
+	runSimulation(t, layout{peerCount: 6, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		pending, _, position := s.restartAtVersion2(time.Millisecond)
+		time.Sleep(2 * time.Millisecond)
+		s.reportPosition("gateway", position)
+		file, err := s.leader.Load().readFile(pending.id)
+		if s.require(err); file.Generation != pending.generation {
+			s.t.Error("the location of the pending upload is forgotten")
+		}
+	})
+}
