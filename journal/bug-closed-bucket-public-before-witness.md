@@ -6,12 +6,11 @@
 earlier disks with only those two. An anonymous GET answered 200 for all 20 s observed. With the other peers online,
 1 of 2 runs answered 200, for 60 ms.
 
-**Cause.** `startPublicScan` used only `AllowIncompleteListings`, so it did not await the confirmation of the history.
+**Cause.** `startPublicScan` does not await the confirmation of the history.
 
-**Fix.** That scan sets `needs_confirmed_history`, and the leader refuses it until the witnesses have reported. A gateway or leader of an earlier release keeps the fault.
+**Failed attempt.** The leader refused that scan until the history was confirmed. Another model tester showed that the bucket was served again after 30 s, when the confirmation stops waiting for absent witnesses.
+With one gateway down, an ordinary rolling restart could also give anonymous reads 503 for 28 s, and with most down, until their removal. So the change was undone.
 
-**Rejected.** `may_lack_names` stays true until a recovery ends, so a bucket that the operator opened again would answer 503 for that time.
+**Rejected.** Awaiting every witness would stop public reads after each restart for as long as any gateway is down.
 
-**Test.** `TestOldDiskDoesNotReopenBucketBeforeWitnessReports`.
-
-**Cost.** After a restart of most coordinators, anonymous reads by name get 503 for as long as absent names do.
+**Test.** `TestOldDiskDoesNotReopenBucketBeforeWitnessReports` is expected to fail.

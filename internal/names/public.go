@@ -75,8 +75,7 @@ func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBuc
 func (s *Store) startPublicScan() <-chan singleflight.Result {
 	return s.publicScans.DoChan("", func() (any, error) {
 		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, scannedAt: time.Now()}
-		// An old disk may lack the closing of a bucket. Recording the rollback closes them all.
-		buckets, err := s.ListBuckets(context.WithValue(AllowIncompleteListings(s.ctx), confirmedHistoryKey{}, true))
+		buckets, err := s.ListBuckets(AllowIncompleteListings(s.ctx))
 		if err != nil {
 			return nil, err
 		}

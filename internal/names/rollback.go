@@ -20,9 +20,6 @@ func confirmAbsence(absence error, mayLackNames bool) error {
 	return absence
 }
 
-// confirmedHistoryKey marks a context whose scans fail until the witnesses have confirmed the shard's history.
-type confirmedHistoryKey struct{}
-
 type incompleteKey struct{}
 
 // AllowIncompleteListings returns a context whose listings succeed while a shard may have lost names.

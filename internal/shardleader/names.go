@@ -128,11 +128,6 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 
 // ScanNames reads a page of a name table linearizably.
 func (l *Leader) ScanNames(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
-	if request.NeedsConfirmedHistory {
-		if err := l.witnesses.requireConfirmation(); err != nil {
-			return nil, err
-		}
-	}
 	response, err := readCurrentState(ctx, l.Group, request, catalog.ScanNames)
 	if err == nil && request.ChecksHistory {
 		response.MayLackNames = l.mayLackNames()

@@ -1982,10 +1982,8 @@ type ScanNamesRequest struct {
 	Limit     uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// True asks for may_lack_names, which can wait for the shard's witnesses.
 	ChecksHistory bool `protobuf:"varint,6,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
-	// True fails the call until the witnesses have confirmed the shard's history. A leader of an earlier release ignores it.
-	NeedsConfirmedHistory bool `protobuf:"varint,7,opt,name=needs_confirmed_history,json=needsConfirmedHistory,proto3" json:"needs_confirmed_history,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanNamesRequest) Reset() {
@@ -2056,13 +2054,6 @@ func (x *ScanNamesRequest) GetLimit() uint32 {
 func (x *ScanNamesRequest) GetChecksHistory() bool {
 	if x != nil {
 		return x.ChecksHistory
-	}
-	return false
-}
-
-func (x *ScanNamesRequest) GetNeedsConfirmedHistory() bool {
-	if x != nil {
-		return x.NeedsConfirmedHistory
 	}
 	return false
 }
@@ -2568,15 +2559,14 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
 	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xe9\x01\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xb1\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12%\n" +
-	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\x126\n" +
-	"\x17needs_confirmed_history\x18\a \x01(\bR\x15needsConfirmedHistory\"\x88\x01\n" +
+	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\"\x88\x01\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
