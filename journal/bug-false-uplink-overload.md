@@ -10,6 +10,8 @@ The admission's signal alone left 70 refusals in a run, after the whole process 
 
 **Test.** `TestGatewayShortOfCPUBlamesNoUplink`. **Cost.** When CPU and uplinks are both saturated, only the CPU's queue refuses reads.
 
+**Open, without a test.** The tester's script showed the fault once more, on 32 cores with a load average above 100, and in none of four further runs. Peers that are short of CPU may look like saturated uplinks; that is not confirmed.
+
 ## Small reads on slow uplinks
 
 The promise checker had 38 small reads refused on uplinks of 5 Mbit/s, some after 0.5 s. A range of one chunk wastes nothing by waiting, so it now waits 5 s

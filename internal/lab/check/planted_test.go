@@ -199,7 +199,8 @@ var plantedBugs = []struct {
 		{"internal/gateway/delete.go", "len(failures) > 0 {", "false {"},
 	}},
 	{"CachedDirectoryIsTrusted", RuleCredential, smallCluster, restoreGatewayDisk, []SourceEdit{
-		{"internal/clusterclient/confirm.go", "newest != own && ", ""},
+		{"internal/clusterclient/confirm.go", "newest != own && !c.awaitsPeers() && ", ""},
+		{"internal/gatewayd/revocations.go", "e.adoptRevocations(stored.Directory)", ""},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
