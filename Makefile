@@ -20,11 +20,11 @@ test:
 # The race detector slows the random fault simulation, so that runs fewer seeds here unless RACE_SEEDS is 200.
 test-race:
 	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
-	$(GO) test -timeout 30m -race ./internal/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
+	$(GO) test -timeout 30m -race ./internal/coordinator/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
 test-windows:
-	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/pack ./internal/fsutil ./internal/link/...
+	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/peer/pack ./internal/base/fsutil ./internal/protocol/link/...
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // runWithFakeClock passes test a client whose gateways answer every probe, and a context that ends after an hour.

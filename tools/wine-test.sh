@@ -30,6 +30,6 @@ var usesDeleteFallback bool
 
 func init() { usesDeleteFallback = true }
 END
-printf '{"Replace": {"internal/fsutil/wine.go": "%s/wine.go"}}' "$WINEPREFIX" >"$WINEPREFIX/overlay.json"
+printf '{"Replace": {"internal/base/fsutil/wine.go": "%s/wine.go"}}' "$WINEPREFIX" >"$WINEPREFIX/overlay.json"
 
 CGO_ENABLED=0 GOOS=windows GOARCH=amd64 "${GO:-go}" test -exec wine -overlay "$WINEPREFIX/overlay.json" -ldflags=-checklinkname=0 "$@"

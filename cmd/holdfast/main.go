@@ -3,7 +3,7 @@ package main
 
 import (
 	"github.com/selwyn-commons/holdfast/internal/cli"
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 func main() { cliutil.Main(cli.NewRootCommand()) }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestConfigSetsFlagsThatCommandLineOmits(t *testing.T) {

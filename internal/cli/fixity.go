@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
-	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 var fixityColumns = []string{"name", "sha256", "size", "checked_at", "outcome", "verified_copies", "bad_copies", "absent_copies", "problems"}

@@ -3,7 +3,7 @@ package cli
 import (
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 func TestFixityPassesOnlyVerifiedOrEmptyObjects(t *testing.T) {

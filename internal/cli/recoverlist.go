@@ -9,7 +9,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 // recoveredLinePattern matches a line of formatRecoveredFile, and every prefix of one.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 // openListWithContent returns the file's content after it was opened as a list, and the error of that.

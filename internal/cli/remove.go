@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/transfer"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
 
 type removeFlags struct{ isRecursive, isConfirmed bool }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 // NewRootCommand returns the holdfast command, to be run by cliutil.Execute.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // checkTwoFiles runs the check for the bucket 1999 against a gateway that answers availablePath with an empty result, and the rest with 503.

@@ -11,13 +11,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/clusterclient"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const testShardCount = 2

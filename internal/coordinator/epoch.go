@@ -3,10 +3,10 @@ package coordinator
 import (
 	"context"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/consensus"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // maxElectionCount is how far elections may raise the root group's term above the epoch's time before that is updated.

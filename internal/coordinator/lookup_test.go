@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/seqset"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
 func TestHoldersOnRecordComeFirst(t *testing.T) {

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestOnlyOwningShardAcceptsRequest(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/clusterclient"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestDamagedReplicaFailsStartupWhileOtherGroupsLead(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/dashboard"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestAlertsNameExportedMetrics(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // startFloorCluster starts a cluster in which a file has floor copies, so that each copy that stops counting is repaired.

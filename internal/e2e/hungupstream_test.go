@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // checkNginxWithHungGateway reads the public key "photo" through the example, beside a server that accepts requests and never answers.

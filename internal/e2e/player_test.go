@@ -17,7 +17,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 func (c *s3Cluster) createPlayerLink(endpoint, key string) string {

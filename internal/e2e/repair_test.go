@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 // observationTime is how long a test watches for something that must not happen.

@@ -5,8 +5,8 @@ package e2e
 import (
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 func TestSettingsAreRaisedOnRunningCluster(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/selwyn-commons/holdfast/internal/liveness/livenesstest"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // proxiedCluster has three peers that each hold every file, three gateways behind proxies, and the production

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 func TestStatusAgreesWithUploadsWhilePeersAreFull(t *testing.T) {

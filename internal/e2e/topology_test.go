@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 // sumGatewayCounter adds up a series of every gateway.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // A peer probes for cachestat, which @system-service omits. By default, systemd kills a process for a filtered call.

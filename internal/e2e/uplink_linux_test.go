@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 var uplinkPhaseDuration = flag.Duration("uplink-phase", 2*time.Second, "length of each phase of TestUplinkLimitHoldsUnderReadsAndRepair")

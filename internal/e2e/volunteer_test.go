@@ -15,7 +15,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 )
 

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/admission"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // journal/overload.md has the measurements behind these values.

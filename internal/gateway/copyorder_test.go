@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // clientTimeout is how long boto3 and the aws CLI wait for a byte.

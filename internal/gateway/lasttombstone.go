@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // GetLastTombstone returns the last tombstone on the gateway's disk, which is empty if there is none. A disk that has it

@@ -3,7 +3,7 @@ package gateway
 import (
 	"github.com/maypok86/otter/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // Locations take one part in locationShare of Config.CacheBytes. locationEntryBytes estimates the heap cost of one.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // mockLink sends one message at a time, earliest deadline first. A message that has started cannot be cancelled.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/admission"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 )
 
 func TestLightClientOfAProxyIsNotRefusedForAHeavyOne(t *testing.T) {

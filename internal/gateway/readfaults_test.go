@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // injectReadFaults makes a peer report extreme numbers, and answer reads late, wrongly or with errors.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/selwyn-commons/holdfast/internal/asynchash"
-	"github.com/selwyn-commons/holdfast/internal/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/base/asynchash"
+	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 )
 

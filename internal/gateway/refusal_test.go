@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestGatewayShortOfCPUBlamesNoUplink(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // maxRevocationAttempts bounds the lookups for a tombstone that changes during each of them.

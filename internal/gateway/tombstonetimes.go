@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // In the file, a time is a record like a load mark, with one of these prefixes. Its volume ID is the Unix time in ms.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/presence"
-	"github.com/selwyn-commons/holdfast/internal/seqset"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestCopyReportsOnlyIncompleteFilesAsUnsent(t *testing.T) {

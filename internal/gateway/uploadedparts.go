@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // maxUploadedPartCount bounds uploadedParts, because a part that another reference keeps gets no tombstone.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 // A write that has received no part for writeRefreshInterval gets one again. Two intervals are shorter than the 2 minutes

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 )
 
 // By default, a peer leaves 1/freeSpaceDivisor of its disk, at most maxKeptFreeBytes, to the computer's other programs.

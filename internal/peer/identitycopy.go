@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
-	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 )
 
 // The catalog records copies by peer ID, so packs that appear under another ID count twice. A copy of the identity file

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/selwyn-commons/holdfast/internal/identity"
-	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 // prepareService leaves a directory from which a peer can start without invitation, which may be nil for an enrolled one.

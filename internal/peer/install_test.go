@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/identity"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
 func TestInstallationLeavesPeerThatGatewaysAdmit(t *testing.T) {

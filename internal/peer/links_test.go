@@ -3,8 +3,8 @@ package peer
 import (
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestStalledLinkIsReplacedBeforeItTimesOut(t *testing.T) {

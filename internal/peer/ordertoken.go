@@ -3,8 +3,8 @@ package peer
 import (
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // A leader checks the other copies of a file before it orders this peer to remove one. The order can then wait in a

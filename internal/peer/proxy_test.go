@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
 // proxiedAddress is reachable only through the test's proxy. A loopback address would be exempt from the proxy.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestPeerStartsAndServesOnReadOnlyDisk(t *testing.T) {

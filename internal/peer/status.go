@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/pack"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 const controlRetryDelay = 100 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // selectingTransport passes passCount changes to their gateway, and then behaves as its delayingTransport.

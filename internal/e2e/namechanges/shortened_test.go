@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestShortenedRangeVariesByPlayerHeaders(t *testing.T) {

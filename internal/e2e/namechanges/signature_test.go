@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // signChange returns a function that sends one signed request without an idempotency key to a gateway, until it succeeds.

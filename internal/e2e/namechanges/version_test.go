@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // overwriteConn sends overwrites of the key photo on one connection to gateway 0.

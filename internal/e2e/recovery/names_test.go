@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestOverwriteAfterBackupOutlastsRestore(t *testing.T) {

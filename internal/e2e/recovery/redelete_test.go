@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
-	"github.com/selwyn-commons/holdfast/internal/operator"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // Most holders have a copy, but none of the generation that the backup has.

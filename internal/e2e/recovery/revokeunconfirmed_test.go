@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 func TestRevokingOnlyHolderOfUnconfirmedFileNeedsConfirmation(t *testing.T) {

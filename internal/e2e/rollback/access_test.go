@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 type credential struct {

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 func TestPeersHaveExpulsionWhenCommandEnds(t *testing.T) {

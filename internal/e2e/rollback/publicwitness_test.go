@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 func TestOldDiskDoesNotReopenBucketBeforeWitnessReports(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestPutCommandNeedsNoConfirmedAbsence(t *testing.T) {

@@ -8,8 +8,8 @@ package cache
 import (
 	"sync/atomic"
 
-	"github.com/selwyn-commons/holdfast/internal/bufferpool"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // A segment is an aligned part of a file, and the unit of caching.

@@ -14,8 +14,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 func makeKey(number int, segmentIndex int64) Key {

@@ -3,7 +3,7 @@ package cache
 import (
 	"github.com/maypok86/otter/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // bufferOverheadBytes estimates the heap cost of an entry beside its data.

@@ -2,4 +2,4 @@
 
 package cache
 
-import _ "github.com/selwyn-commons/holdfast/internal/testutil/singlethread"
+import _ "github.com/selwyn-commons/holdfast/internal/base/testutil/singlethread"

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/presence"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/link"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // deadlineTolerance is the difference within which a peer may order two deadlines otherwise than the gateway.

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // Content is a verified response. The caller closes it.

@@ -12,10 +12,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/catalog"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/summary"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // The sizes that docs/reads.md states.

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 // Writes go to the newest writtenKeyCount keys, and a key is added every contendedFileLifetime. That bounds the changes

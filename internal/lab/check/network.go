@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/childprocess"
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
-	"github.com/selwyn-commons/holdfast/internal/pack"
+	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 )
 
 // remainingQuotaBytes exceeds what a peer receives while its quota is being set, which would make it release volumes.

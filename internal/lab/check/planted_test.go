@@ -91,13 +91,13 @@ var (
 )
 
 var raisedLimitEdits = []SourceEdit{
-	{"internal/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
-	{"internal/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+	{"internal/protocol/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
+	{"internal/coordinator/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 }
 
-var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/changeguard/changeguard.go", "actor == nil ||", "actor == nil || actor.IdempotencyKey != \"\" ||"}}
+var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/gateway/changeguard/changeguard.go", "actor == nil ||", "actor == nil || actor.IdempotencyKey != \"\" ||"}}
 
-var readErrorAsDamageEdit = SourceEdit{"internal/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"}
+var readErrorAsDamageEdit = SourceEdit{"internal/peer/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"}
 
 var plantedBugs = []struct {
 	name, rule string
@@ -106,14 +106,14 @@ var plantedBugs = []struct {
 	edits      []SourceEdit
 }{
 	{"TwoGroupsSuffice", RuleAcknowledgement, defaultCluster, uploadToTwoGroups, []SourceEdit{
-		{"internal/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
+		{"internal/protocol/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
 		{"internal/policy/policy.go", "RequiredGroupCount = 3", "RequiredGroupCount = 2"},
 	}},
 	{"CompletionSkipsConfirmation", RuleAcknowledgement, smallCluster, completeUploadWithOneHolder, []SourceEdit{
-		{"internal/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
+		{"internal/gateway/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
 	}},
 	{"PeerDoesNotSync", RuleAcknowledgement, smallCluster, cutPowerAfterUpload, []SourceEdit{
-		{"internal/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
+		{"internal/peer/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"RangeStartsEarly", RuleExactRead, smallCluster, readCachedRange, []SourceEdit{
 		{"internal/gateway/cache/cache.go", "SliceBytes(offset, length int64) []byte {", "SliceBytes(offset, length int64) []byte {\noffset &^= 1"},
@@ -128,69 +128,69 @@ var plantedBugs = []struct {
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"ForgottenFileIsAbsent", RuleNotFound, smallCluster, readForgottenFiles, []SourceEdit{
-		{"internal/shardleader/rollback.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
+		{"internal/coordinator/shardleader/rollback.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})", "current := &wire.LookupResponse{}"},
 		{"internal/gateway/delete.go", "directory.HasCatalogVersion(wire.CatalogVersion3) {", "false {"},
-		{"internal/catalog/files.go", "expected != nil {", "expected != nil && false {"},
+		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
-		{"internal/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
-		{"internal/names/commit.go", "if !s.hasCatalogVersion3() {\n\t\tif err", "if true {\nif err"},
-		{"internal/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
+		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
+		{"internal/gateway/names/commit.go", "if !s.hasCatalogVersion3() {\n\t\tif err", "if true {\nif err"},
+		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
 	}},
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
 	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
 	{"PeersAreNoWitnesses", RuleNotFound, smallCluster, readForgottenNames, []SourceEdit{
-		{"internal/shardleader/peerwitnesses.go", "state.isChecked, _ = w.history.checkPosition(stored.Position)", "state.isChecked = true"},
+		{"internal/coordinator/shardleader/peerwitnesses.go", "state.isChecked, _ = w.history.checkPosition(stored.Position)", "state.isChecked = true"},
 	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
-		{"internal/names/commit.go", "s.sendUntilFinal(ctx, shard, change, precondition)", "s.sendUntilFinal(ctx, shard, change, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, precondition)", "s.sendUntilFinal(ctx, shard, change, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
-		{"internal/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
-		{"internal/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
+		{"internal/gateway/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
+		{"internal/gateway/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
 	{"NameCacheOutlivesLease", RuleNameOrder, smallCluster, readNamesAtCutOffGateway, []SourceEdit{
-		{"internal/names/cache.go", "!entry.lease.IsValid() ||", ""},
+		{"internal/gateway/names/cache.go", "!entry.lease.IsValid() ||", ""},
 	}},
 	{"PageRepeatsKey", RuleListing, smallCluster, listPages, []SourceEdit{
-		{"internal/names/list.go", `options.After+"\x00", func`, "options.After, func"},
+		{"internal/gateway/names/list.go", `options.After+"\x00", func`, "options.After, func"},
 	}},
 	{"CreateReplacesObject", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
-		{"internal/catalog/names.go", "condition.GetIsAbsent() && current != nil:", "false:"},
+		{"internal/coordinator/catalog/names.go", "condition.GetIsAbsent() && current != nil:", "false:"},
 	}},
 	{"ChangeIgnoresEntityTag", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
-		{"internal/catalog/names.go", "entityTag != current.EntityTag,", "false,"},
+		{"internal/coordinator/catalog/names.go", "entityTag != current.EntityTag,", "false,"},
 	}},
 	{"ConditionPrecedesCommit", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
-		{"internal/s3api/write.go", "object, err := h.Names.Put(", `if current, err := h.Names.Stat(e.ctx, e.name); err == nil && current.EntityTag == condition.GetEntityTag() {
+		{"internal/gateway/api/s3api/write.go", "object, err := h.Names.Put(", `if current, err := h.Names.Stat(e.ctx, e.name); err == nil && current.EntityTag == condition.GetEntityTag() {
 				condition = nil
 			}
 			object, err := h.Names.Put(`},
 	}},
 	{"ReplacedObjectIsNotModified", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
-		{"internal/httpheader/conditions.go", "if v.matchesEntityTag(values, true) {", "if true {"},
+		{"internal/gateway/api/httpheader/conditions.go", "if v.matchesEntityTag(values, true) {", "if true {"},
 	}},
 	{"EachShardListsCommonPrefix", RuleDelimiter, smallCluster, listWithDelimiters, []SourceEdit{
-		{"internal/names/list.go", "return bytes.Equal(a.key, b.key)", "return false"},
+		{"internal/gateway/names/list.go", "return bytes.Equal(a.key, b.key)", "return false"},
 	}},
 	{"PageRepeatsCommonPrefix", RuleDelimiter, smallCluster, listWithDelimiters, []SourceEdit{
-		{"internal/names/list.go", `ok && options.Delimiter != "" {`, "ok && false {"},
+		{"internal/gateway/names/list.go", `ok && options.Delimiter != "" {`, "ok && false {"},
 	}},
 	{"PrivateBucketIsPublic", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
-		{"internal/names/public.go", "if bucket.Settings.GetPublicRead() {", "if true {"},
-		{"internal/names/public.go", "bucket.Settings.MaxAgeS", "bucket.Settings.GetMaxAgeS()"},
+		{"internal/gateway/names/public.go", "if bucket.Settings.GetPublicRead() {", "if true {"},
+		{"internal/gateway/names/public.go", "bucket.Settings.MaxAgeS", "bucket.Settings.GetMaxAgeS()"},
 	}},
 	{"CloseDoesNotAwaitGateways", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
-		{"internal/names/public.go", "return waitForSnapshotExpiry(ctx)", "if !settings.PublicRead {\nreturn nil\n}\nreturn waitForSnapshotExpiry(ctx)"},
+		{"internal/gateway/names/public.go", "return waitForSnapshotExpiry(ctx)", "if !settings.PublicRead {\nreturn nil\n}\nreturn waitForSnapshotExpiry(ctx)"},
 	}},
 	{"PublicBucketAllowsListing", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
-		{"internal/s3api/authorize.go", `found.level == levelObject && found.subresource == "" && isRead`, "isRead"},
+		{"internal/gateway/api/s3api/authorize.go", `found.level == levelObject && found.subresource == "" && isRead`, "isRead"},
 	}},
 	{"AbortKeepsUpload", RuleMultipart, smallCluster, completeAbortedUpload, []SourceEdit{
-		{"internal/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
+		{"internal/coordinator/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
 	{"CacheIgnoresDeletes", RuleDeleteVisible, smallCluster, readAfterDelete, []SourceEdit{
 		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
@@ -199,37 +199,37 @@ var plantedBugs = []struct {
 		{"internal/gateway/delete.go", "len(failures) > 0 {", "false {"},
 	}},
 	{"CachedDirectoryIsTrusted", RuleCredential, smallCluster, restoreGatewayDisk, []SourceEdit{
-		{"internal/clusterclient/confirm.go", "newest != own && !c.awaitsPeers() && ", ""},
-		{"internal/gatewayd/revocations.go", "e.adoptRevocations(stored.Directory)", ""},
+		{"internal/cluster/clusterclient/confirm.go", "newest != own && !c.awaitsPeers() && ", ""},
+		{"internal/gateway/gatewayd/revocations.go", "e.adoptRevocations(stored.Directory)", ""},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
 	}},
 	{"PeersConfirmNoGateway", RuleReadability, smallCluster, readAtGatewayRestartedAlone, []SourceEdit{
-		{"internal/gatewayd/credentials.go", "d.keyring.SetUnconfirmedDirectory(directory)", ""},
+		{"internal/gateway/gatewayd/credentials.go", "d.keyring.SetUnconfirmedDirectory(directory)", ""},
 	}},
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
-		{"internal/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
+		{"internal/cluster/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
 	{"ReadErrorIsDamage", RuleNoDeletion, noSpareCluster, stopHolderAfterReadErrors, []SourceEdit{readErrorAsDamageEdit}},
 	{"MarkedHolderIsDropped", RuleNoDeletion, spareSlotsCluster, failReadsOfFullHolder, []SourceEdit{
 		readErrorAsDamageEdit,
-		{"internal/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
+		{"internal/coordinator/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
+		{"internal/coordinator/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, raisedLimitEdits},
 	{"RepairWritesAtLimit", RuleWriteLimit, smallCluster, stopTwoHoldersInTurn, raisedLimitEdits},
 	{"ExcessIsNeverTrimmed", RuleRejoinLimit, expiringCluster, returnExpiredHolder, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "m.startTrim(ctx, state, plan.excess)", ""},
+		{"internal/coordinator/shardleader/cleanup.go", "m.startTrim(ctx, state, plan.excess)", ""},
 	}},
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
-		{"internal/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
-		{"internal/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
+		{"internal/coordinator/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
+		{"internal/coordinator/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
 	{"GatewayLossIsDeparture", RuleRepairStorm, spareSlotsCluster, stopGateway, []SourceEdit{
-		{"internal/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
+		{"internal/cluster/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 			for _, home := range selectHomeGateways(peerID, *v.gateways.Load()) {
 				if links := v.getLinks(peerID); home != nil && home.getObservation() == observationLost && len(links) > 0 && links[0].presence.GetSpec().GetNetwork() == "isp-0" {
 					return Offline, nil
@@ -237,28 +237,28 @@ var plantedBugs = []struct {
 			}`},
 	}},
 	{"PartitionIsDeparture", RuleRepairStorm, configurations[4], cutOffLeaderWithOneHolder, []SourceEdit{
-		{"internal/presence/partition.go", "minPartitionPeerCount = 8", "minPartitionPeerCount = 800"},
+		{"internal/cluster/presence/partition.go", "minPartitionPeerCount = 8", "minPartitionPeerCount = 800"},
 	}},
 	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
-		{"internal/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
+		{"internal/coordinator/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
 	}},
 	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyDiskOfManyFiles, []SourceEdit{
-		{"internal/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed), listed", `"", listed`},
+		{"internal/coordinator/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed), listed", `"", listed`},
 	}},
 	{"EmptySlotsBlockRepair", RuleRepairProgress, defaultCluster, stopHolderBesideFullPeers, []SourceEdit{
-		{"internal/shardleader/unusedslots.go", "return unused.Intersect(empty)", `return unused.Intersect("")`},
+		{"internal/coordinator/shardleader/unusedslots.go", "return unused.Intersect(empty)", `return unused.Intersect("")`},
 	}},
 	{"RepairStopsBelowFloor", RuleRepairProgress, smallCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/shardleader/cleanup.go", "request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)", "request.Files = nil"},
+		{"internal/coordinator/shardleader/cleanup.go", "request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)", "request.Files = nil"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
 	}},
 	{"BackupAlwaysFails", RuleOperator, smallCluster, takeBackup, []SourceEdit{
-		{"internal/operator/backup.go", "path string) (BackupSummary, error) {", "path string) (BackupSummary, error) {\npath += \"/missing/file\""},
+		{"internal/cli/operator/backup.go", "path string) (BackupSummary, error) {", "path string) (BackupSummary, error) {\npath += \"/missing/file\""},
 	}},
 }
 

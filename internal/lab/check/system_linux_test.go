@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestPartitionBlocksOneDirection(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 func newSmallOptions() Options {

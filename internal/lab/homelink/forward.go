@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 var clockOrigin = time.Now()

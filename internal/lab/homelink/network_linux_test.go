@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 var errIsolation error

@@ -12,7 +12,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 const (

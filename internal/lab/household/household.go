@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
-	"github.com/selwyn-commons/holdfast/internal/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 const (

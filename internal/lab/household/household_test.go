@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 var errIsolation error

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestConnCarriesConsecutiveExchanges(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/selwyn-commons/holdfast/internal/rawsocket"
+	"github.com/selwyn-commons/holdfast/internal/base/rawsocket"
 )
 
 // rawSocket sends a request and awaits its response in one operation of the network poller, which saves the read that

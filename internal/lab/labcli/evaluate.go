@@ -3,7 +3,7 @@ package labcli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/evaluate"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"runtime"
 
-	"github.com/selwyn-commons/holdfast/internal/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 func notifyStartSignal(chan<- os.Signal) error {

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/fdtable"
+	"github.com/selwyn-commons/holdfast/internal/base/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )

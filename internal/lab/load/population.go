@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/selwyn-commons/holdfast/internal/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 )
 
 const populationVersion = 1

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 )
 
 // maxSleep bounds the time that a scheduler takes to notice cancellation.

@@ -7,9 +7,9 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/crypt"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // newTestChecker has a copy limit of 3, four counted peers, and one expired peer.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const loopbackHost = "127.0.0.1"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 const (

@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/crypt"
-	"github.com/selwyn-commons/holdfast/internal/identity"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
 // holdfastSystem runs any release of holdfast through its role commands.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
-	"github.com/selwyn-commons/holdfast/internal/names"
-	"github.com/selwyn-commons/holdfast/internal/s3api"
 )
 
 const bucketName = "archive"

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
-	"github.com/selwyn-commons/holdfast/internal/testutil"
 )
 
 var errIsolation error

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
 )
 
 // Offsets in a TCP header.

@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const sampleInterval = time.Second

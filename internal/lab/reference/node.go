@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/homelink"
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // preloadFiles uploads the files over ideal downlinks without delay. Uplinks keep their rates and loss, so that no peer

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

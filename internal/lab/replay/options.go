@@ -14,7 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
-	"github.com/selwyn-commons/holdfast/internal/wire"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // newTestPeer takes the alternating starts and ends of sessions, in hours.

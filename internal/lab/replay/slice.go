@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
 // connectServers returns a replay of all peers, without processes, whose settings are those of the servers.

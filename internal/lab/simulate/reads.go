@@ -3,7 +3,7 @@ package simulate
 import (
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/readcost"
+	"github.com/selwyn-commons/holdfast/internal/protocol/readcost"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/selwyn-commons/holdfast/internal/httpfetch"
+	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 // maxFileCount is the number of distinct files in a run.

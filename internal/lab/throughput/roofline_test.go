@@ -11,7 +11,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/testutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // newCipherStep returns a step that encrypts or decrypts buffer with AES-GCM.

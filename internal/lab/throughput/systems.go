@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
-	"github.com/selwyn-commons/holdfast/internal/localcluster"
 )
 
 const (

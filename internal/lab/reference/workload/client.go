@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

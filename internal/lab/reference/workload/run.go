@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
-	"github.com/selwyn-commons/holdfast/internal/syncutil"
 )
 
 const (

@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// exportRenewInterval is how often the exports that wait for their turn are kept open.
+const exportRenewInterval = 30 * time.Second
+
+// BackupSummary describes a backup file.
+type BackupSummary struct {
+	Created     time.Time `json:"created"`
+	Epoch       uint32    `json:"epoch"`
+	ShardCount  uint32    `json:"shard_count"`
+	RecordBytes int64     `json:"record_bytes"`
+	// KeptPath is the new name of the replaced backup, if that may have changes which this one lacks.
+	KeptPath string `json:"kept_path,omitempty"`
+}
+
+func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary {
+	return BackupSummary{
+		Created: time.UnixMilli(header.CreatedMs).UTC(), Epoch: header.Directory.Epoch, ShardCount: header.Directory.Settings.ShardCount, RecordBytes: recordBytes,
+	}
+}
+
+// Backup atomically writes every key of every group to path. It holds one chunk in memory at a time.
+// It discards an earlier backup at path only if the new one includes that backup's changes.
+func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error) {
+	directory, err := s.GetCurrentDirectory(ctx)
+	if err != nil {
+		return BackupSummary{}, err
+	}
+	header, recordBytes := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}, int64(0)
+	header.WitnessInstanceIds = s.listWitnessInstances(ctx, directory)
+	histories, keptPath := shardHistories{}, ""
+	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) error {
+		err := writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
+			return s.exportGroups(ctx, len(directory.Groups), func(chunk *wire.StateChunk) error {
+				recordBytes += int64(len(chunk.Records))
+				if err := histories.addChunk(chunk); err != nil {
+					return err
+				}
+				return write(chunk)
+			})
+		})
+		if err == nil {
+			keptPath, err = s.protectEarlierBackup(path, histories)
+		}
+		return err
+	})
+	summary := summarizeBackup(header, recordBytes)
+	summary.KeptPath = keptPath
+	return summary, err
+}
+
+// exportGroups fixes all groups' views, and then reads one after another.
+func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
+	exports, err := s.fixViews(ctx, groupCount)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer cancel()
+	renewals.Go(func() { s.renewExports(ctx, exports) })
+	for index, export := range exports {
+		request := &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId}
+		for sequence, isLast := uint64(0), false; !isLast; sequence++ {
+			chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(s.getExporter(request.GroupId, export)), request, nil)
+			// Each execution of ReadExport consumes a chunk, including one whose response was lost.
+			if err == nil && chunk.Sequence != sequence {
+				err = link.Errorf(link.CodeUnavailable, "chunk %d was lost with a connection", sequence)
+			}
+			if err != nil {
+				return fmt.Errorf("read group %d from %s: %w; run backup again", index, export.Address, err)
+			}
+			chunk.Records, isLast = records, chunk.Last
+			if err := write(chunk); err != nil {
+				return err
+			}
+		}
+		s.logger.Info("group saved", "group", index, "groups", groupCount)
+	}
+	return nil
+}
+
+func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportResponse) {
+	for syncutil.Sleep(ctx, exportRenewInterval) {
+		for index, export := range exports {
+			// A finished export fails here, and an unfinished one that fails also fails its next read.
+			_, _ = wire.RenewExport.Call(ctx, s.getExporter(uint32(index), export), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})
+		}
+	}
+}

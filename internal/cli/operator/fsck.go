@@ -1,0 +1,202 @@
+package operator
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// MaxFindings is the largest page of findings.
+const MaxFindings = 50_000
+
+// Cursor is a position in the order of findings. The zero value precedes all.
+type Cursor struct{ volumeID, generation uint64 }
+
+// String returns the text that Set parses.
+func (c Cursor) String() string {
+	if c == (Cursor{}) {
+		return ""
+	}
+	return fmt.Sprintf("%016x-%d", c.volumeID, c.generation)
+}
+
+// Set implements pflag.Value.
+func (c *Cursor) Set(text string) error {
+	if _, err := fmt.Sscanf(text+"\n", "%x-%d\n", &c.volumeID, &c.generation); err != nil {
+		return fmt.Errorf("cursor is %q; expected the next_cursor of an earlier run", text)
+	}
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*Cursor) Type() string { return "cursor" }
+
+// CheckOptions selects a page of findings.
+type CheckOptions struct {
+	After Cursor
+	// Limit is from 1 to MaxFindings.
+	Limit int
+	// Verify reads back every copy on an online peer.
+	Verify bool
+	// SampleFraction, if positive, is the probability with which each file is checked.
+	SampleFraction float64
+}
+
+// Finding is a file and its problems.
+type Finding struct {
+	FileID   string   `json:"file_id"`
+	VolumeID string   `json:"volume_id"`
+	Problems []string `json:"problems"`
+	// Names are the first maxFindingNames names of the file. CheckNames and CheckObjects set them.
+	Names []string `json:"names,omitempty"`
+	// AbsentHolders have a copy on record and are not online.
+	AbsentHolders []AbsentHolder `json:"absent_holders,omitempty"`
+}
+
+// AbsentHolder is a peer whose return would make a copy reachable.
+type AbsentHolder struct {
+	PeerID string `json:"peer_id"`
+	Name   string `json:"name"`
+	State  string `json:"state"`
+}
+
+func convertFinding(finding *wire.Finding) Finding {
+	result := Finding{FileID: hex.EncodeToString(finding.File.FileId), VolumeID: fmt.Sprintf("%016x", finding.VolumeId), Problems: finding.Problems}
+	for _, absent := range finding.AbsentCopies {
+		result.AbsentHolders = append(result.AbsentHolders, AbsentHolder{fmt.Sprintf("%016x", absent.PeerId), absent.PeerName, absent.State})
+	}
+	return result
+}
+
+// CheckReport has the counts of all checked files, and one page of findings.
+type CheckReport struct {
+	FileCount     int64            `json:"file_count"`
+	ProblemCounts map[string]int64 `json:"problem_counts"`
+	Findings      []Finding        `json:"findings"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor"`
+	// UnrecordedCopies are on online peers, and the catalog has no record of their generations.
+	UnrecordedCopies int64 `json:"unrecorded_copies"`
+	// UnrecordedPeers are the peers that list them. Their claims are not verified.
+	UnrecordedPeers []string `json:"unrecorded_peers,omitempty"`
+	// RecoveringShards went back in time, and may still lack names or files.
+	RecoveringShards int64 `json:"recovering_shards"`
+	NameReport
+}
+
+// Problems lists the keys of CheckReport.ProblemCounts, the most severe first.
+var Problems = []string{
+	wire.ProblemLost, wire.ProblemUnreachable, wire.ProblemBadCopy, wire.ProblemBelowFloor, wire.ProblemFewGroups, wire.ProblemOverLimit,
+}
+
+func newCheckReport() *CheckReport {
+	report := &CheckReport{ProblemCounts: map[string]int64{}, Findings: []Finding{}}
+	for _, problem := range Problems {
+		report.ProblemCounts[problem] = 0
+	}
+	return report
+}
+
+// CheckFiles classifies every file or a sample, and logs its progress. It fails if a shard has no leader.
+func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckReport, error) {
+	directory, err := s.GetDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report, err := checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
+		return s.getCheckCaller(shard, options.Verify)
+	})
+	if err == nil && directory.HasCatalogVersion(wire.CatalogVersion2) {
+		err = s.checkRecovery(ctx, directory, report)
+	}
+	return report, err
+}
+
+// getCheckCaller returns a shard's leader. A verification has no timeout, because the peers' uplinks determine its duration.
+// It ends instead when no leader answers a request for the shard's status.
+func (s *Session) getCheckCaller(shard uint32, shouldVerify bool) link.Caller {
+	if !shouldVerify {
+		return s.getShardLeader(shard)
+	}
+	return link.CallerFunc(func(parent context.Context, request link.Request) (link.Response, error) {
+		ctx, cancel := context.WithCancelCause(parent)
+		stop := syncutil.StartPeriodic(progressInterval, func() {
+			if _, err := wire.GetShardStatus.Call(ctx, s.getShardLeader(shard), &wire.ShardRequest{Shard: shard}); err != nil {
+				cancel(link.Errorf(link.CodeUnavailable, "the shard's leader does not answer: %v", err))
+			}
+		})
+		defer stop()
+		defer cancel(nil)
+		response, err := link.WithBackground(s.client.GetLeader(wire.GetShardGroup(shard))).Call(ctx, request)
+		if err != nil && ctx.Err() != nil && parent.Err() == nil {
+			err = context.Cause(ctx)
+		}
+		return response, err
+	})
+}
+
+func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
+	// One verified page can take minutes, so progress is logged by time instead of after each page.
+	var finishedShardCount, checkedFileCount atomic.Int64
+	defer syncutil.StartPeriodic(progressInterval, func() {
+		logger.Info("checking", "checked_files", checkedFileCount.Load(), "finished_shards", finishedShardCount.Load(), "shards", shardCount)
+	})()
+	report := newCheckReport()
+	// One finding beyond the limit shows that there is another page.
+	var findings []*wire.Finding
+	for shard := range shardCount {
+		leader := getLeader(shard)
+		request := &wire.CheckShardRequest{
+			Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation,
+			Verify: options.Verify, SampleFraction: options.SampleFraction,
+		}
+		for isLast := false; !isLast; {
+			request.MaxFindings = uint32(options.Limit + 1 - len(findings))
+			page, err := wire.CheckShard.Call(ctx, leader, request)
+			if err != nil {
+				return nil, fmt.Errorf("check shard %d: %w", shard, err)
+			}
+			report.FileCount = checkedFileCount.Add(page.FileCount)
+			for problem, count := range page.ProblemCounts {
+				report.ProblemCounts[problem] += count
+			}
+			findings, request.FirstVolumeId, isLast = append(findings, page.Findings...), page.NextVolumeId, page.NextVolumeId == 0
+		}
+		finishedShardCount.Add(1)
+	}
+	if len(findings) > options.Limit {
+		findings = findings[:options.Limit]
+		// Another run draws another sample, so a sample has no next page.
+		if last := findings[options.Limit-1]; options.SampleFraction == 0 {
+			report.NextCursor = Cursor{last.VolumeId, last.File.Generation}.String()
+		}
+	}
+	for _, finding := range findings {
+		report.Findings = append(report.Findings, convertFinding(finding))
+	}
+	return report, nil
+}
+
+// checkRecovery adds to report what the shards have lost, as the peers' latest inventories show it.
+func (s *Session) checkRecovery(ctx context.Context, directory *wire.Directory, report *CheckReport) error {
+	statuses, err := s.listRecoveryStatuses(ctx, directory.Settings.ShardCount)
+	for _, status := range statuses {
+		if status.History.GetMayLackFiles() {
+			report.RecoveringShards++
+		}
+		for peerID, count := range status.UnrecordedCopyCounts {
+			report.UnrecordedCopies += count
+			report.UnrecordedPeers = append(report.UnrecordedPeers, fmt.Sprintf("%016x", peerID))
+		}
+	}
+	slices.Sort(report.UnrecordedPeers)
+	report.UnrecordedPeers = slices.Compact(report.UnrecordedPeers)
+	return err
+}

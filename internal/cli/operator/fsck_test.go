@@ -1,0 +1,36 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func TestCheckLogsProgressDuringSlowPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := link.NewMux()
+		wire.CheckShard.Handle(leader, func(context.Context, *wire.CheckShardRequest) (*wire.CheckShardResponse, error) {
+			time.Sleep(2*progressInterval + time.Millisecond)
+			return &wire.CheckShardResponse{FileCount: 7}, nil
+		})
+		var log strings.Builder
+		report, err := checkShards(t.Context(), 2, CheckOptions{Limit: 1, Verify: true}, slog.New(slog.NewTextHandler(&log, nil)),
+			func(uint32) link.Caller { return leader })
+		testutil.RequireNoError(t, err)
+		time.Sleep(2 * progressInterval) // Nothing is logged after the check.
+		const first, second = "checked_files=0 finished_shards=0 shards=2", "checked_files=7 finished_shards=1 shards=2"
+		lines, expected := regexp.MustCompile("checked_files.*").FindAllString(log.String(), -1), []string{first, first, second, second}
+		if report.FileCount != 14 || !slices.Equal(lines, expected) {
+			t.Errorf("the check counted %d files and logged %q; expected 14 and %q", report.FileCount, lines, expected)
+		}
+	})
+}

@@ -1,0 +1,248 @@
+// Package transfer copies files and directories between a local disk and the archive.
+//
+// Invariants:
+//   - A file appears under its final name only after its hash is verified and its bytes are synced.
+//   - No key writes outside the output directory or through a symbolic link in it.
+//   - Different content is replaced only under Options.Overwrite, and never by another key of the same batch.
+//   - An upload counts as stored or unchanged only on the gateway's acknowledgement.
+//   - The failure of one file does not stop the others, and running a batch again does only what is left.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+)
+
+const (
+	// DefaultParallelism is the default of Options.Parallelism.
+	DefaultParallelism = 64
+	// A file counts as one more small file for each slotBytes, but minConcurrentFiles of any size fit in the default
+	// parallelism. More large transfers would only divide the bandwidth, and fall below the gateway's minimum rate.
+	slotBytes          = 128 << 10
+	minConcurrentFiles = 8
+	// A batch stops after maxConsecutiveOutages failures that say nothing about their file.
+	maxConsecutiveOutages = 32
+	// A download that is refused for overload runs again with overloadWeightFactor times the slots, until it runs alone.
+	overloadWeightFactor = 4
+)
+
+// Options configures a Batch.
+type Options struct {
+	// Parallelism is the number of small files in flight.
+	Parallelism int
+	// Overwrite allows replacing different content, and an uploaded object's content type and modification time.
+	Overwrite bool
+	// Resend sends a file also when its name has the content, so that the holders' proofs are checked against it.
+	Resend bool
+	// IsDryRun makes uploads compare, but neither send nor change anything. Summary.Planned then lists the tasks with work to do.
+	IsDryRun bool
+	// Log receives progress and problems: bars if it is a terminal, and otherwise lines.
+	Log io.Writer
+	// IsQuiet omits the progress.
+	IsQuiet bool
+}
+
+// Problem describes a file that failed or was ignored.
+type Problem struct {
+	Path    string `json:"path"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Summary counts the outcomes of a batch.
+type Summary struct {
+	DoneCount      int   `json:"done"`
+	DoneBytes      int64 `json:"done_bytes"`
+	UnchangedCount int   `json:"unchanged"`
+	// RemainingCount counts the files that an interruption or an outage left undone.
+	RemainingCount int       `json:"remaining"`
+	Failed         []Problem `json:"failed"`
+	Ignored        []Problem `json:"ignored"`
+	Seconds        float64   `json:"seconds"`
+	IsDryRun       bool      `json:"dry_run,omitempty"`
+	// Planned has the sorted paths that a dry run counts in DoneCount.
+	Planned []string `json:"planned,omitempty"`
+}
+
+// Task is the work for one file.
+type Task struct {
+	// Path names the file in messages.
+	Path string
+	// Size is the number of bytes to transfer.
+	Size int64
+	// Run reports through onProgress how many of them it has.
+	Run func(ctx context.Context, onProgress func(int64)) (isUnchanged bool, err error)
+}
+
+// Batch runs the tasks of one command.
+type Batch struct {
+	// isUpload is set by PlanUpload. Unlike a download, an upload is not unavailable for the absence of one file's holders.
+	isUpload  bool
+	archive   *client.Client
+	options   Options
+	startedAt time.Time
+	// isRepeatable means that the tasks change nothing in the archive, so a refused one may run again.
+	isRepeatable bool
+
+	mutex       sync.Mutex
+	log         io.Writer
+	summary     Summary
+	failureCode cliutil.ExitCode
+	outageCount int
+}
+
+// NewBatch returns an empty batch.
+func NewBatch(archive *client.Client, options Options) *Batch {
+	options.Parallelism = cmp.Or(options.Parallelism, DefaultParallelism)
+	return &Batch{archive: archive, options: options, startedAt: time.Now(), log: options.Log, summary: Summary{Failed: []Problem{}, Ignored: []Problem{}}}
+}
+
+// RecordIgnored adds path to the summary as a file that the batch leaves out.
+func (b *Batch) RecordIgnored(path, code, reason string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.summary.Ignored = append(b.summary.Ignored, Problem{path, code, reason})
+	fmt.Fprintln(b.log, cliutil.EscapeText("ignored "+path+": "+reason))
+}
+
+func (b *Batch) recordFailure(path string, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	code := cliutil.GetExitCode(err)
+	if code == cliutil.ExitUsage {
+		// The name of this file is invalid, not the command line.
+		code = cliutil.ExitFailure
+	}
+	b.summary.Failed = append(b.summary.Failed, Problem{path, code.String(), err.Error()})
+	if b.failureCode = cmp.Or(b.failureCode, code); b.failureCode != code {
+		b.failureCode = cliutil.ExitFailure
+	}
+	fmt.Fprintln(b.log, cliutil.EscapeText("failed "+path+": "+err.Error()))
+}
+
+func isOverloaded(err error) bool {
+	response, ok := errors.AsType[*client.Error](err)
+	return ok && response.Code == "overloaded"
+}
+
+// isOutage reports whether err would have failed any file.
+func isOutage(err error) bool {
+	if response, ok := errors.AsType[*client.Error](err); ok {
+		return response.Code == "upload_refused" || isOverloaded(err) || errors.Is(err, client.ErrDenied)
+	}
+	return errors.Is(err, client.ErrUnavailable)
+}
+
+// recordResult returns false when the batch should stop.
+func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
+	if err != nil {
+		b.recordFailure(task.Path, err)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.summary.RemainingCount--
+	switch {
+	case isOutage(err), b.isUpload && errors.Is(err, client.ErrUnavailable):
+		b.outageCount++
+	case err != nil:
+	case isUnchanged:
+		b.outageCount = 0
+		b.summary.UnchangedCount++
+	default:
+		b.outageCount = 0
+		b.summary.DoneCount++
+		b.summary.DoneBytes += task.Size
+		if b.options.IsDryRun {
+			b.summary.Planned = append(b.summary.Planned, task.Path)
+		}
+	}
+	return b.outageCount < maxConsecutiveOutages
+}
+
+// Run runs tasks concurrently. It returns an error unless every file of the batch succeeded or was ignored. The error
+// has the exit code that all failures share, or ExitFailure.
+func (b *Batch) Run(parent context.Context, tasks []Task) (Summary, error) {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	display := startProgress(b.options, tasks)
+	b.log, b.summary.RemainingCount = display.log, len(tasks)
+	slotCount := int64(b.options.Parallelism)
+	slots := semaphore.NewWeighted(slotCount)
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		weight := min(1+task.Size/slotBytes, DefaultParallelism/minConcurrentFiles, slotCount)
+		if slots.Acquire(ctx, weight) != nil {
+			break
+		}
+		running.Go(func() {
+			defer func() { slots.Release(weight) }()
+			onProgress, finish := display.trackTask(task)
+			isUnchanged, err := task.Run(ctx, onProgress)
+			// The batch's own transfers may be the overload.
+			for b.isRepeatable && isOverloaded(err) && weight < slotCount {
+				slots.Release(weight)
+				weight = min(overloadWeightFactor*weight, slotCount)
+				if err = slots.Acquire(ctx, weight); err != nil {
+					weight = 0
+					break
+				}
+				isUnchanged, err = task.Run(ctx, onProgress)
+			}
+			finish(err == nil)
+			if (err == nil || ctx.Err() == nil) && !b.recordResult(task, isUnchanged, err) {
+				cancel()
+			}
+		})
+	}
+	running.Wait()
+	display.stop()
+	summary := b.summary
+	summary.Seconds, summary.IsDryRun = time.Since(b.startedAt).Seconds(), b.options.IsDryRun
+	slices.Sort(summary.Planned)
+	slices.SortFunc(summary.Failed, func(first, second Problem) int { return cmp.Compare(first.Path, second.Path) })
+	switch {
+	case summary.RemainingCount > 0 && parent.Err() != nil:
+		return summary, fmt.Errorf("%s left; run the command again to continue: %w", english.Plural(summary.RemainingCount, "file", ""), parent.Err())
+	case len(summary.Failed) > 0:
+		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%s failed, %d not tried; a rerun skips the others",
+			english.Plural(len(summary.Failed), "file", ""), summary.RemainingCount))
+	}
+	return summary, nil
+}
+
+// RunOne runs a single task with progress, and returns its own error.
+func (b *Batch) RunOne(ctx context.Context, task Task) (isUnchanged bool, err error) {
+	if task.Size < minBarBytes {
+		return task.Run(ctx, func(int64) {})
+	}
+	display := startProgress(b.options, []Task{task})
+	defer display.stop()
+	onProgress, finish := display.trackTask(task)
+	isUnchanged, err = task.Run(ctx, onProgress)
+	finish(err == nil)
+	return isUnchanged, err
+}
+
+// ExplainConflict adds the corrective action to a conflict.
+func ExplainConflict(err error) error {
+	if errors.Is(err, client.ErrConflict) {
+		return fmt.Errorf("%w; pass --overwrite to replace it", err)
+	}
+	return err
+}
+
+func newConflictError(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", client.ErrConflict, fmt.Sprintf(format, args...))
+}

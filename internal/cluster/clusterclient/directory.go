@@ -1,0 +1,227 @@
+package clusterclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// watchTimeout exceeds the ten seconds for which a coordinator holds a watch.
+	watchTimeout       = 15 * time.Second
+	watchRetryInterval = 100 * time.Millisecond
+)
+
+// watcher is the long poll of one coordinator. Every coordinator is watched, because one that is cut off from its
+// quorum keeps answering with an old directory.
+type watcher struct {
+	cancel context.CancelFunc
+	// The result of the latest poll. Both are nil until the first ends.
+	directory *wire.Directory
+	err       error
+}
+
+// updateWatchers watches the configured coordinators, those of the directory, and those that a directory of another
+// epoch names. The caller holds watchMutex.
+func (c *Client) updateWatchers() {
+	current := c.GetDirectory()
+	addresses := slices.Concat(c.options.CoordinatorAddresses, current.ListCoordinators())
+	for _, address := range addresses {
+		if w := c.watchers[address]; w != nil && w.directory.GetEpoch() != current.GetEpoch() {
+			addresses = append(addresses, w.directory.GetCoordinatorAddresses()...)
+		}
+	}
+	for address, w := range c.watchers {
+		if !slices.Contains(addresses, address) {
+			w.cancel()
+			delete(c.watchers, address)
+		}
+	}
+	for _, address := range addresses {
+		if c.watchers[address] == nil {
+			ctx, cancel := context.WithCancel(c.ctx)
+			w := &watcher{cancel: cancel}
+			c.watchers[address] = w
+			c.waitGroup.Go(func() { c.watchCoordinator(ctx, address, w) })
+		}
+	}
+}
+
+func (c *Client) watchCoordinator(ctx context.Context, address string, w *watcher) {
+	var previous *wire.Directory
+	for ctx.Err() == nil {
+		request := &wire.WatchDirectoryRequest{Epoch: previous.GetEpoch(), Version: previous.GetVersion()}
+		callCtx, cancel := context.WithTimeout(ctx, watchTimeout)
+		directory, err := wire.WatchDirectory.Call(callCtx, c.options.Pool.Get(address), request)
+		cancel()
+		if err == nil {
+			err = validateDirectory(directory)
+		}
+		if err != nil {
+			directory = nil
+		}
+		c.recordWatchResult(ctx, w, directory, err)
+		if err != nil || directory.Epoch == request.Epoch && directory.Version == request.Version {
+			syncutil.Sleep(ctx, watchRetryInterval)
+		}
+		previous = directory
+	}
+}
+
+func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *wire.Directory, err error) {
+	c.watchMutex.Lock()
+	defer c.watchMutex.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
+	previous := w.directory
+	w.directory, w.err = directory, err
+	own := c.GetDirectory()
+	next := applyRevocations(selectDirectory(own, c.watchers), previous, directory).MergeRevocations(own).MergeRevocations(directory)
+	if next != own {
+		c.adoptDirectory(next)
+	}
+	switch {
+	case directory == nil:
+	case directory.Epoch == next.Epoch && !proto.Equal(directory, next):
+		syncutil.Notify(c.mismatchHints)
+	case directory.EpochTimeMs < next.EpochTimeMs && directory.Epoch != previous.GetEpoch():
+		c.options.Logger.Warn("ignoring coordinators of an epoch that a restore replaced", "coordinators", directory.CoordinatorAddresses,
+			"epoch", directory.Epoch, "current_epoch", next.Epoch)
+	}
+	c.updateWatchers()
+}
+
+func (c *Client) adoptDirectory(directory *wire.Directory) {
+	if c.options.CachePath != "" {
+		c.updateCache(directory)
+	}
+	c.publishDirectory(directory)
+}
+
+func (c *Client) publishDirectory(directory *wire.Directory) {
+	isFirst := c.directory.Swap(directory) == nil
+	c.pruneMembers(directory)
+	if c.options.OnDirectory != nil {
+		c.options.OnDirectory(directory)
+	}
+	if directory.Epoch == c.GetConfirmedDirectory().GetEpoch() {
+		c.publishConfirmedDirectory(directory)
+	} else {
+		syncutil.Notify(c.epochChanges)
+	}
+	if isFirst {
+		close(c.hasDirectory)
+	}
+}
+
+func (c *Client) getWatchError() error {
+	c.watchMutex.Lock()
+	defer c.watchMutex.Unlock()
+	var failures []error
+	for _, address := range slices.Sorted(maps.Keys(c.watchers)) {
+		if w := c.watchers[address]; w.err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", address, w.err))
+		} else {
+			failures = append(failures, fmt.Errorf("%s: no response", address))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// selectDirectory returns the directory to follow, which is current unless a watcher has a better one.
+//
+// Another epoch replaces the current one only when a majority of its own coordinators report it, and never if it is
+// earlier. So a coordinator that starts with a disk from before a restore changes nothing. Before catalog version 3 epochs
+// have no order, so those coordinators must also outnumber the ones that report the current epoch or have yet to answer.
+func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wire.Directory {
+	for _, address := range slices.Sorted(maps.Keys(watchers)) {
+		switch candidate := watchers[address].directory; {
+		case candidate == nil:
+		case current == nil:
+			current = candidate
+		case candidate.Epoch == current.Epoch:
+			if candidate.Version > current.Version {
+				current = candidate
+			}
+		case candidate.EpochTimeMs >= current.EpochTimeMs:
+			candidateCount, _ := countReports(candidate, watchers)
+			currentCount, pendingCount := countReports(current, watchers)
+			isLater := candidate.EpochTimeMs > current.EpochTimeMs || candidateCount > currentCount+pendingCount
+			if isLater && 2*candidateCount > len(candidate.CoordinatorAddresses) {
+				current = candidate
+			}
+		}
+	}
+	return current
+}
+
+// applyRevocations returns current without the credentials that one coordinator revoked between previous and next, either
+// of which may be nil. After old disks took the root group back in time, its changes have versions that selectDirectory
+// ignores. A revocation is final, so one from a replica that merely lags changes nothing, and the result is current.
+// From catalog version 3 on, the directory lists the revoked credentials.
+func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
+	if next == nil || next == current || next.Epoch != current.Epoch || next.HasCatalogVersion(wire.CatalogVersion3) {
+		return current
+	}
+	merged := proto.CloneOf(current)
+	if previous.GetEpoch() == next.Epoch && previous.Version < next.Version {
+		merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *wire.Credential) bool {
+			isSame := func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }
+			return slices.ContainsFunc(previous.Credentials, isSame) && !slices.ContainsFunc(next.Credentials, isSame)
+		})
+	}
+	if proto.Equal(merged, current) {
+		return current
+	}
+	return merged
+}
+
+func mergeRevokedIDs(current, other *wire.Directory) *wire.Directory {
+	merged := proto.CloneOf(current)
+	merged.RevokedPeerIds = appendMissingIDs(merged.RevokedPeerIds, other.RevokedPeerIds)
+	merged.RevokedInvitationIds = appendMissingIDs(merged.RevokedInvitationIds, other.RevokedInvitationIds)
+	return merged
+}
+
+func appendMissingIDs(ids, additions []uint64) []uint64 {
+	sortedIDs := slices.Sorted(slices.Values(ids))
+	for _, id := range additions {
+		if _, isPresent := slices.BinarySearch(sortedIDs, id); !isPresent {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// countReports counts the directory's coordinators that report its epoch, and those whose first poll is running.
+func countReports(directory *wire.Directory, watchers map[string]*watcher) (reportCount, pendingCount int) {
+	for _, address := range directory.CoordinatorAddresses {
+		switch w := watchers[address]; {
+		case w == nil || w.directory == nil && w.err == nil:
+			pendingCount++
+		case w.directory.GetEpoch() == directory.Epoch:
+			reportCount++
+		}
+	}
+	return reportCount, pendingCount
+}
+
+func validateDirectory(directory *wire.Directory) error {
+	if err := directory.GetSettings().Validate(); err != nil {
+		return fmt.Errorf("directory has invalid settings: %w", err)
+	}
+	if directory.Epoch == 0 || len(directory.Groups) != 1+int(directory.Settings.ShardCount) {
+		return fmt.Errorf("directory has epoch %d and %d groups; expected a nonzero epoch and %d groups",
+			directory.Epoch, len(directory.Groups), 1+directory.Settings.ShardCount)
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func (t *shardTransaction) readBucket(bucket string) *wire.BucketRecord {
+	record := &wire.BucketRecord{}
+	t.read(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
+	return record
+}
+
+// setBucketOnce applies only the first attempt of a client's request that leaves the shard with its record.
+func (t *shardTransaction) setBucketOnce(command *wire.SetBucket) *wire.NameResult {
+	if len(command.RequestKey) == 0 {
+		return t.setBucket(command)
+	}
+	log := t.openChangeLog(true)
+	if first := log.findRequest(command.RequestKey); first != nil {
+		return first
+	}
+	result := t.setBucket(command)
+	if proto.Equal(result.Bucket, command.Record) {
+		log.recordRequest(command.RequestKey, &wire.NameResult{})
+	}
+	return result
+}
+
+func (t *shardTransaction) setBucket(command *wire.SetBucket) *wire.NameResult {
+	current, next := t.readBucket(command.Bucket), command.Record
+	if next.GetVersion() <= current.Version {
+		return &wire.NameResult{Bucket: current}
+	}
+	result := &wire.NameResult{Bucket: next}
+	// A shard that missed the end of a deletion learns of it from the creation time of the next bucket of that name.
+	if current.KeepsUploads && (next.State == wire.BucketRecord_STATE_DELETED || next.CreatedMs != current.CreatedMs) {
+		t.removeUploads(command.Bucket, result)
+	}
+	if next.State != wire.BucketRecord_STATE_ACTIVE {
+		hasNames := func(table wire.NameTable) bool {
+			return len(t.scanNames(wire.MakeNameKey(table, command.Bucket, ""), 1).Keys) > 0
+		}
+		if hasNames(wire.NameTable_NAME_TABLE_OBJECTS) || !next.KeepsUploads && hasNames(wire.NameTable_NAME_TABLE_UPLOADS) {
+			return &wire.NameResult{Status: wire.NameResult_STATUS_BUCKET_NOT_EMPTY, Bucket: current}
+		}
+	}
+	t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, command.Bucket), next)
+	return result
+}
+
+func (t *shardTransaction) removeUploads(bucket string, result *wire.NameResult) {
+	for isTruncated := true; isTruncated && t.err == nil; {
+		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, bucket, ""), maxScanEntries)
+		for _, key := range page.Keys {
+			t.remove(key)
+			t.removeParts(string(key[bytes.LastIndexByte(key, 0)+1:]), result)
+		}
+		isTruncated = page.IsTruncated
+	}
+}

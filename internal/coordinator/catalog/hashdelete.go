@@ -1,0 +1,111 @@
+package catalog
+
+// After a rollback, peers can have generations of a file that the shard has no record of, and an expired peer can
+// bring one back at any time. So from its first rollback on, a shard keeps a record of each delete by hash. Recovery
+// kills the generations up to the delete's generation base. Every later upload is above it; see skipEarlierGenerations.
+//
+// Before catalog version 3 a record is empty. It then covers every generation, and lasts only as long as one recovery.
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
+// says nothing about the references of a lost history.
+func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
+	file.Acknowledgement = max(file.Acknowledgement, t.getFinalAcknowledgement())
+	if len(command.Reference) == 0 {
+		t.forgetUnconfirmedCopy(command.FileId)
+	}
+	switch history, key := t.meta.History, makeIDKey(prefixHashDelete, command.FileId); {
+	case history == nil:
+		file.DeletedEpoch = t.meta.Epoch
+	case len(command.Reference) > 0:
+	case history.RollbackTimeMs != 0 && t.hasCatalogVersion3():
+		t.write(key, &catalogpb.HashDeleteRecord{RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId, GenerationBase: t.meta.GenerationBase})
+	case history.MayLackFiles:
+		t.write(key, &catalogpb.HashDeleteRecord{})
+	}
+}
+
+func hasBound(record *catalogpb.HashDeleteRecord) bool { return record.RollbackTimeMs != 0 }
+
+// forgetHashDeletes follows a restore, or a rollback that a gateway has proved. The lost history then need not descend
+// from this state, and if it knew of no rollback, the records' numbers do not order its uploads.
+func (t *shardTransaction) forgetHashDeletes() {
+	t.fail(t.batch.DeleteRange(makeKey(prefixHashDelete), makeKey(prefixHashDelete+1), nil))
+}
+
+// clearRecoveryTables removes the records that last for one recovery.
+func (t *shardTransaction) clearRecoveryTables() {
+	t.fail(t.batch.DeleteRange(makeKey(prefixInventoried), makeKey(prefixInventoried+1), nil))
+	t.fail(t.batch.DeleteRange(makeKey(prefixSeenPeer), makeKey(prefixSeenPeer+1), nil))
+	t.fail(scanRecords(t.batch, prefixHashDelete, func(key []byte, record *catalogpb.HashDeleteRecord) error {
+		if !hasBound(record) {
+			t.remove(key)
+		}
+		return nil
+	}))
+}
+
+// isDeletedByClient reports whether a client deleted a file after an unknown generation of it was issued.
+func (t *shardTransaction) isDeletedByClient(entry *wire.FileEntry) bool {
+	if t.meta.History == nil {
+		return t.readFile(entry.FileId).DeletedEpoch == t.meta.Epoch
+	}
+	record := &catalogpb.HashDeleteRecord{}
+	if !t.read(makeIDKey(prefixHashDelete, entry.FileId), record) {
+		return false
+	}
+	return !hasBound(record) || entry.Generation <= record.GenerationBase
+}
+
+// isWithinDeleteBound is isDeletedByClient without the records of earlier releases, which do not order later uploads.
+func (t *shardTransaction) isWithinDeleteBound(entry *wire.FileEntry) bool {
+	bound, err := ReadDeleteBound(t.batch, entry.FileId)
+	t.fail(err)
+	return bound != nil && entry.Generation <= bound.Generation
+}
+
+// makeDeleteBound returns nil for an empty record.
+func makeDeleteBound(record *catalogpb.HashDeleteRecord) *wire.FileVersion {
+	if !hasBound(record) {
+		return nil
+	}
+	return &wire.FileVersion{Generation: record.GenerationBase}
+}
+
+// ReadDeleteBound returns the DeleteBound of a wire.DeleteFileResponse, or nil if no delete of the file is on record.
+func ReadDeleteBound(reader pebble.Reader, fileID []byte) (*wire.FileVersion, error) {
+	record := &catalogpb.HashDeleteRecord{}
+	_, err := readRecord(reader, makeIDKey(prefixHashDelete, fileID), record)
+	return makeDeleteBound(record), err
+}
+
+// IsDeletedSinceRollback reports whether a client deleted a file by hash after the last rollback in meta.
+// A rollback always begins a term, so a delete of the current term follows it even if it was recorded later.
+func IsDeletedSinceRollback(reader pebble.Reader, meta *catalogpb.ShardMeta, fileID []byte) (bool, error) {
+	record := &catalogpb.HashDeleteRecord{}
+	found, err := readRecord(reader, makeIDKey(prefixHashDelete, fileID), record)
+	return found && (!hasBound(record) || record.RollbackTimeMs == meta.History.GetRollbackTimeMs() || record.TermId == meta.History.GetTermId()), err
+}
+
+// mayBeReplacedByRecovery reports whether the generation that a delete by hash expects is gone although no client need
+// have deleted it. Such a delete must start again, because the content may remain under another generation.
+func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) bool {
+	expected, isCommitted := command.Expected, file.State == catalogpb.FileRecord_STATE_COMMITTED
+	switch {
+	case expected.GetGeneration() == 0, isCommitted && expected.VolumeId == file.VolumeId && expected.Generation == file.Generation:
+		return false
+	case isCommitted && file.IsReacknowledged:
+		return true
+	case !t.meta.History.GetMayLackFiles():
+		return false
+	}
+	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.FileId)
+	t.fail(err)
+	return !isDeleted
+}

@@ -1,0 +1,343 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// The name tables that only commands read. wire.NameTable lists the others.
+const (
+	prefixAbortTime = 'T' // -> the time in ms before which operation IDs are refused
+	prefixOutcome   = 'X' // operation ID -> wire.NameResult, for IDs that are not refused yet
+	prefixNamed     = 'N' // reference -> empty, while an object or part of this shard uses it
+)
+
+func makeIDKey(prefix byte, id []byte) []byte { return slices.Concat([]byte{prefix}, id) }
+
+func makeUnconfirmedKey(reference []byte) []byte {
+	return makeIDKey(byte(wire.NameTable_NAME_TABLE_UNCONFIRMED), reference)
+}
+
+func makeReleasedKey(reference []byte) []byte {
+	return makeIDKey(byte(wire.NameTable_NAME_TABLE_RELEASED), reference)
+}
+
+func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
+	result := &wire.NameResult{}
+	switch command := command.GetCommand().(type) {
+	case *wire.NameCommand_SetBucket:
+		result = t.setBucketOnce(command.SetBucket)
+	case *wire.NameCommand_ChangeName:
+		if err := validateChange(command.ChangeName); err != nil {
+			return Result{Err: err}
+		}
+		result = t.changeNameOnce(command.ChangeName)
+	case *wire.NameCommand_AddReference:
+		fileID, reference := command.AddReference.FileId, command.AddReference.Reference
+		if len(reference) != wire.ReferenceSize {
+			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", len(reference), wire.ReferenceSize)
+		}
+		if file := t.readFile(fileID); file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			t.addReference(fileID, file, reference)
+			t.write(makeFileKey(fileID), file)
+		} else {
+			result.Status = wire.NameResult_STATUS_NO_FILE
+		}
+	case *wire.NameCommand_AbortReferences:
+		result.References = t.abortReferences(command.AbortReferences)
+	case *wire.NameCommand_SettleReferences:
+		t.settleReferences(command.SettleReferences)
+	case *wire.NameCommand_CancelChange:
+		if size := len(command.CancelChange.Reference); size != wire.ReferenceSize {
+			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", size, wire.ReferenceSize)
+		}
+		result = t.cancelChange(command.CancelChange)
+	default:
+		return reject(link.CodeInvalid, "the name command has an unknown type")
+	}
+	return Result{Name: result}
+}
+
+func validateChange(change *wire.ChangeName) error {
+	hasObject := change.Kind == wire.ChangeName_KIND_PUT || change.Kind == wire.ChangeName_KIND_PUT_PART
+	switch {
+	case change.Kind < wire.ChangeName_KIND_PUT || change.Kind > wire.ChangeName_KIND_ABORT_UPLOAD:
+		return link.Errorf(link.CodeInvalid, "kind %d is unknown", change.Kind)
+	case len(change.OperationId) != wire.ReferenceSize:
+		return link.Errorf(link.CodeInvalid, "operation_id has %d bytes; expected %d", len(change.OperationId), wire.ReferenceSize)
+	case hasObject && !bytes.Equal(change.Object.GetReference(), change.OperationId):
+		return link.Errorf(link.CodeInvalid, "object.reference differs from operation_id")
+	case change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD && change.Upload.GetCreatedMs() == 0:
+		return link.Errorf(link.CodeInvalid, "upload.created_ms is not set")
+	}
+	return nil
+}
+
+func (t *shardTransaction) scanNames(prefix []byte, limit uint32) *wire.ScanNamesResponse {
+	page, err := ScanNames(t.batch, &wire.ScanNamesRequest{Prefix: prefix, Limit: limit})
+	t.fail(err)
+	return page
+}
+
+func (t *shardTransaction) readAbortTime() int64 {
+	abortTime := &wrapperspb.Int64Value{}
+	t.read(makeKey(prefixAbortTime), abortTime)
+	return abortTime.Value
+}
+
+func makeObjectKey(change *wire.ChangeName) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+}
+
+func makeUploadKey(change *wire.ChangeName) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, change.Bucket, change.Key, change.UploadId)
+}
+
+// isFinal reports whether no later attempt of a change can alter its result.
+func isFinal(result *wire.NameResult) bool {
+	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN &&
+		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE
+}
+
+// changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
+func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameResult {
+	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, change.OperationId)
+	if wire.GetReferenceTime(change.OperationId) < t.readAbortTime() {
+		return &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED}
+	}
+	if t.read(outcomeKey, result) && (isFinal(result) || change.Attempt <= result.RefusedAttempt) {
+		return result
+	}
+	log := t.openChangeLog(change.FenceSequence != nil)
+	log.numberChange(result)
+	switch first := log.findRequest(change.RequestKey); {
+	case first != nil:
+		result = first
+		t.releaseReference(change.Object, result)
+	case t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
+		// The gateway may update this shard's copy of the bucket and send the next attempt.
+		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_BUCKET_INACTIVE, change.Attempt
+	case log.isOvertaken(change):
+		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_OVERTAKEN, change.Attempt
+	default:
+		if result.Status = t.changeName(change, log, result); !isFinal(result) {
+			result.RefusedAttempt = change.Attempt
+			break
+		}
+		if result.Status != wire.NameResult_STATUS_OK {
+			t.releaseReference(change.Object, result)
+		}
+		// A request may follow a refused put with another one, but sends one delete.
+		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
+			log.recordRequest(change.RequestKey, &wire.NameResult{
+				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
+			})
+		}
+	}
+	t.write(outcomeKey, result)
+	return result
+}
+
+// cancelChange gives a change its final result, and releases its reference unless a name has taken that.
+func (t *shardTransaction) cancelChange(entry *wire.FileReference) *wire.NameResult {
+	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, entry.Reference)
+	if t.read(outcomeKey, result) && isFinal(result) {
+		return result
+	}
+	result = &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED}
+	if len(entry.FileId) > 0 && !t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+		t.releaseReference(&wire.ObjectRecord{FileId: entry.FileId, Reference: entry.Reference}, result)
+	}
+	if wire.GetReferenceTime(entry.Reference) >= t.readAbortTime() {
+		t.write(outcomeKey, result)
+	}
+	return result
+}
+
+func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+	upload, uploadKey := &wire.MultipartRecord{}, makeUploadKey(change)
+	if change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD {
+		t.write(uploadKey, change.Upload)
+		log.passDateToUploads(change)
+		return wire.NameResult_STATUS_OK
+	}
+	isObjectChange := change.IsObjectChange()
+	hasUpload := change.UploadId != "" || !isObjectChange
+	if hasUpload && !t.read(uploadKey, upload) {
+		return wire.NameResult_STATUS_NO_UPLOAD
+	}
+	if change.Kind == wire.ChangeName_KIND_PUT_PART {
+		if change.FenceSequence == nil {
+			change.Condition = nil // Earlier releases ignore it.
+		}
+		status := t.changeVersion(wire.MakePartKey(change.UploadId, change.PartNumber), change, 0, log, result)
+		if status == wire.NameResult_STATUS_OK {
+			upload.ModifiedMs = change.Object.ModifiedMs
+			if change.FenceSequence != nil {
+				upload.ModifiedMs = wire.GetReferenceTime(change.OperationId)
+			}
+			t.write(uploadKey, upload)
+			log.recordChange(uploadKey, change, result, 0)
+		}
+		return status
+	}
+	if hasUpload && log.isChangedInSilence(uploadKey, change, nil) {
+		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
+	}
+	if isObjectChange {
+		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
+			return status
+		}
+		if change.Object == nil && len(result.References) > 0 {
+			log.passDateToUploads(change)
+		}
+	}
+	if hasUpload {
+		t.remove(uploadKey)
+		t.removeParts(change.UploadId, result)
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// changeVersion replaces or deletes the object or part at key, if the change's condition holds. deletedMs is the date
+// of a deleted version that the log may lack, or zero.
+func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, deletedMs int64, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+	current, next := t.readObject(key), change.Object
+	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
+		return status
+	}
+	replaced := current
+	if change.Condition.GetIsEqual() {
+		if !isSameVersion(current, next) {
+			return wire.NameResult_STATUS_CONDITION_FAILED
+		}
+		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
+	}
+	// Neither a new reference for an equal object nor the delete of an absent one undoes a change.
+	if !change.Condition.GetIsEqual() && (current != nil || next != nil) && log.isChangedInSilence(key, change, current) {
+		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
+	}
+	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
+	if change.FenceSequence != nil {
+		if next != nil && !change.Condition.GetIsEqual() {
+			log.stampVersion(key, change)
+		}
+		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
+	}
+	t.replaceObject(key, current, next, result)
+	if current != nil && (next == nil || change.FenceSequence != nil) {
+		result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// isSameVersion implements wire.NameCondition.IsEqual. Either object may be nil.
+func isSameVersion(current, next *wire.ObjectRecord) bool {
+	if current == nil || next == nil {
+		return false
+	}
+	expected := proto.CloneOf(current)
+	expected.Reference, expected.EarlierModifiedMs = next.Reference, next.EarlierModifiedMs
+	expected.UploadId, expected.CompletionDigest = next.UploadId, next.CompletionDigest
+	return proto.Equal(expected, next)
+}
+
+func checkCondition(condition *wire.NameCondition, current *wire.ObjectRecord) wire.NameResult_Status {
+	entityTag, reference := condition.GetEntityTag(), condition.GetReference()
+	switch {
+	case entityTag != "" && current == nil:
+		return wire.NameResult_STATUS_NO_OBJECT
+	case entityTag != "" && entityTag != "*" && entityTag != current.EntityTag,
+		len(reference) > 0 && !bytes.Equal(reference, current.GetReference()),
+		condition.GetIsAbsent() && current != nil:
+		return wire.NameResult_STATUS_CONDITION_FAILED
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// readObject returns nil if key does not exist.
+func (t *shardTransaction) readObject(key []byte) *wire.ObjectRecord {
+	if object := (&wire.ObjectRecord{}); t.read(key, object) {
+		return object
+	}
+	return nil
+}
+
+// replaceObject changes the value of key from current to next. Either may be nil.
+func (t *shardTransaction) replaceObject(key []byte, current, next *wire.ObjectRecord, result *wire.NameResult) {
+	t.releaseReference(current, result)
+	if next != nil {
+		t.write(key, next)
+		t.write(makeIDKey(prefixNamed, next.Reference), &wire.Empty{})
+	} else if current != nil {
+		t.remove(key)
+	}
+}
+
+func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *wire.NameResult) {
+	if object != nil {
+		t.remove(makeIDKey(prefixNamed, object.Reference))
+		t.write(makeReleasedKey(object.Reference), &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+		result.HasReleased = true
+	}
+}
+
+func (t *shardTransaction) removeParts(uploadID string, result *wire.NameResult) {
+	for isTruncated := true; isTruncated && t.err == nil; {
+		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), maxScanEntries)
+		for index, key := range page.Keys {
+			part := &wire.ObjectRecord{}
+			t.fail(proto.Unmarshal(page.Values[index], part))
+			t.replaceObject(key, part, nil, result)
+		}
+		isTruncated = page.IsTruncated
+	}
+}
+
+func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (aborted []*wire.FileReference) {
+	abortTime := t.readAbortTime()
+	if command.BeforeMs > abortTime {
+		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
+		abortTime = command.BeforeMs
+		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
+		t.openChangeLog(false).advancePeriod(abortTime)
+	}
+	for _, entry := range command.References {
+		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&
+			!t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+			aborted = append(aborted, entry)
+		}
+	}
+	return aborted
+}
+
+// trackReference schedules a name's new reference for the leak sweep.
+func (t *shardTransaction) trackReference(fileID, reference []byte) {
+	if len(reference) == wire.ReferenceSize {
+		t.write(makeUnconfirmedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference})
+	}
+}
+
+func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
+	for _, entry := range command.Removed {
+		// An empty reference would be a delete by hash.
+		if len(entry.Reference) == wire.ReferenceSize {
+			t.pinIfNameIsLost(entry)
+			t.removeReference(&catalogpb.RemoveReference{FileId: entry.FileId, Reference: entry.Reference})
+			t.remove(makeUnconfirmedKey(entry.Reference))
+		}
+	}
+	for _, entry := range command.Confirmed {
+		t.remove(makeUnconfirmedKey(entry.Reference))
+	}
+	for _, entry := range command.Forgotten {
+		t.remove(makeReleasedKey(entry.Reference))
+	}
+}

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// A page of ScanNames ends at maxScanEntries entries, or once it has maxScanBytes.
+const (
+	maxScanEntries = 1024
+	maxScanBytes   = 1 << 20
+)
+
+// maxSearchedNames keeps FindNames to about a second.
+const maxSearchedNames = 1_000_000
+
+func checkNameKey(key []byte) error {
+	if len(key) == 0 || key[0] == 0 || wire.NameTable_name[int32(key[0])] == "" {
+		return link.Errorf(link.CodeInvalid, "key %.40q is in no name table", key)
+	}
+	return nil
+}
+
+// GetNames returns the encoded records of keys in the name tables.
+func GetNames(reader pebble.Reader, keys [][]byte) (*wire.GetNamesResponse, error) {
+	response := &wire.GetNamesResponse{Values: make([][]byte, len(keys))}
+	for index, key := range keys {
+		if err := checkNameKey(key); err != nil {
+			return nil, err
+		}
+		value, closer, err := reader.Get(key)
+		if err == nil {
+			response.Values[index] = bytes.Clone(value)
+			err = closer.Close()
+		}
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// ScanNames returns a page of a name table. It skips the keys under a common prefix with one seek.
+func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+	page := &wire.ScanNamesResponse{}
+	if err := checkNameKey(request.Prefix); err != nil {
+		return page, err
+	}
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: request.Prefix, UpperBound: wire.ComputePrefixEnd(request.Prefix)})
+	if err != nil {
+		return page, err
+	}
+	limit, byteCount := min(max(int(request.Limit), 1), maxScanEntries), 0
+	for isValid := iterator.SeekGE(request.Start); isValid; {
+		if page.IsTruncated = len(page.Keys) == limit || byteCount >= maxScanBytes; page.IsTruncated {
+			break
+		}
+		key, value := bytes.Clone(iterator.Key()), []byte(nil)
+		// In the table of uploads, an upload ID follows the object's key.
+		field, _, _ := bytes.Cut(key[len(request.Prefix):], []byte{0})
+		if index := bytes.Index(field, request.Delimiter); index >= 0 && len(request.Delimiter) > 0 {
+			key = key[:len(request.Prefix)+index+len(request.Delimiter)]
+			isValid = iterator.SeekGE(wire.ComputePrefixEnd(key))
+		} else {
+			value = bytes.Clone(iterator.Value())
+			isValid = iterator.Next()
+		}
+		page.Keys, page.Values = append(page.Keys, key), append(page.Values, value)
+		byteCount += len(key) + len(value)
+	}
+	return page, iterator.Close()
+}
+
+// FindNames searches the shard's first maxSearchedNames objects, because the catalog has no index from files to names.
+func FindNames(reader pebble.Reader, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
+	indexes := map[string]uint32{}
+	for index, fileID := range request.FileIds {
+		indexes[string(fileID)] = uint32(index)
+	}
+	prefix := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS)
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
+	if err != nil {
+		return nil, err
+	}
+	response, object, searchedCount := &wire.FindNamesResponse{Names: map[uint32][]byte{}}, &wire.ObjectFileID{}, 0
+	for isValid := iterator.First(); isValid && len(indexes) > 0; isValid = iterator.Next() {
+		if searchedCount++; searchedCount > maxSearchedNames {
+			response.IsTruncated = true
+			break
+		}
+		if err = (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(iterator.Value(), object); err != nil {
+			break
+		}
+		if index, ok := indexes[string(object.FileId)]; ok {
+			response.Names[index] = bytes.Replace(iterator.Key()[len(prefix):], []byte{0}, []byte{'/'}, 1)
+			delete(indexes, string(object.FileId))
+		}
+	}
+	return response, errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,265 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// Shard is the state machine of one catalog shard. File records stay on disk; volumes are also held in memory.
+type Shard struct {
+	// The changes of the current batch, which readers do not see before Publish.
+	nextMeta *catalogpb.ShardMeta
+	// nextVolumes has nil for a purged volume.
+	nextVolumes       map[uint64]*Volume
+	nextPurgedVolumes seqset.Set
+	nextRecoveryCount uint64
+
+	mutex         sync.RWMutex
+	meta          *catalogpb.ShardMeta
+	volumes       map[uint64]*Volume
+	purgedVolumes seqset.Set
+	recoveryCount uint64
+	onChange      func(id uint64, volume *Volume)
+}
+
+// Result is the outcome of a shard command.
+type Result struct {
+	// Err is the reason for which the command was rejected. A rejected command changes nothing.
+	Err error
+	// File is the record after an upload command.
+	File *catalogpb.FileRecord
+	// Changed reports that a commit created the file, or that a reference to remove existed.
+	Changed bool
+	// Placement is the number of an added holder.
+	Placement uint32
+	// Recovery counts what a RecoverVolume command changed.
+	Recovery *wire.RecoverVolumeResponse
+	// Name is the outcome of a command on the name tables.
+	Name *wire.NameResult
+	// Marks are those of the command, including all commands of a CommandBatch.
+	Marks []PendingMark
+	// ClosedBuckets were public before a rollback was recorded.
+	ClosedBuckets []string
+	// Batch has the results of a CommandBatch.
+	Batch []Result
+}
+
+func reject(code link.Code, format string, args ...any) Result {
+	return Result{Err: link.Errorf(code, format, args...)}
+}
+
+// NewShard returns a shard without state, to be filled by Load.
+func NewShard() *Shard { return &Shard{nextVolumes: map[uint64]*Volume{}} }
+
+// SeedShard writes the initial state of a new shard.
+func SeedShard(batch *pebble.Batch, shard uint32, directory *wire.Directory) error {
+	t := transaction{batch: batch}
+	t.write(makeKey(prefixMeta), &catalogpb.ShardMeta{
+		FormatVersion: FormatVersion, Shard: shard, Epoch: directory.Epoch,
+		CopyLimit: uint32(directory.Settings.GetCopyLimit()), NextVolumeCounter: 1,
+	})
+	return t.err
+}
+
+// Load replaces the state in memory with that on disk.
+func (s *Shard) Load(reader pebble.Reader) error {
+	meta := &catalogpb.ShardMeta{}
+	if found, err := readRecord(reader, makeKey(prefixMeta), meta); !found {
+		return err
+	}
+	if err := checkFormatVersion(meta.FormatVersion); err != nil {
+		return err
+	}
+	volumes := map[uint64]*Volume{}
+	err := scanRecords(reader, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
+		id := binary.BigEndian.Uint64(key[1:])
+		volumes[id] = decodeVolume(id, record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	purged, err := readPurgedVolumes(reader)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
+	return nil
+}
+
+// Apply executes an encoded catalogpb.ShardCommand and returns a Result.
+func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
+	command := &catalogpb.ShardCommand{}
+	if err := proto.Unmarshal(data, command); err != nil {
+		return nil, fmt.Errorf("decode shard command: %w", err)
+	}
+	if s.nextMeta == nil {
+		s.nextMeta = proto.CloneOf(s.meta)
+	}
+	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
+	result := t.applyCommand(command)
+	result.Marks = t.marks
+	t.countChange()
+	t.flush()
+	return result, t.err
+}
+
+func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result Result) {
+	switch command := command.Command.(type) {
+	case *catalogpb.ShardCommand_BeginUpload:
+		result = t.beginUpload(command.BeginUpload)
+	case *catalogpb.ShardCommand_CommitUpload:
+		result = t.commitUploadOnce(command.CommitUpload)
+	case *catalogpb.ShardCommand_AbortUpload:
+		t.abortUpload(command.AbortUpload)
+	case *catalogpb.ShardCommand_RemoveReference:
+		result = t.removeReferenceOnce(command.RemoveReference)
+	case *catalogpb.ShardCommand_AddHolder:
+		result = t.addHolder(command.AddHolder)
+	case *catalogpb.ShardCommand_ChangeHolder:
+		result = t.changeHolder(command.ChangeHolder)
+	case *catalogpb.ShardCommand_EvictCopies:
+		result = t.evictCopies(command.EvictCopies)
+	case *catalogpb.ShardCommand_PurgeRecords:
+		t.purgeRecords(command.PurgeRecords)
+	case *catalogpb.ShardCommand_RaiseCopyLimit:
+		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
+	case *catalogpb.ShardCommand_RaiseCatalogVersion:
+		t.meta.CatalogVersion = max(t.meta.CatalogVersion, command.RaiseCatalogVersion)
+	case *catalogpb.ShardCommand_AcknowledgeFile:
+		result = t.acknowledgeFile(command.AcknowledgeFile)
+	case *catalogpb.ShardCommand_UpdateCopies:
+		t.updateCopies(command.UpdateCopies)
+	case *catalogpb.ShardCommand_RecoverVolume:
+		result = t.recoverVolume(command.RecoverVolume)
+	case *catalogpb.ShardCommand_History:
+		result = t.applyHistoryCommand(command.History)
+	case *catalogpb.ShardCommand_Name:
+		if result = t.applyNameCommand(command.Name); result.Name != nil {
+			result.Name.MayLackNames = t.meta.History.GetMayLackNames()
+		}
+	case *catalogpb.ShardCommand_Batch:
+		result.Batch = make([]Result, len(command.Batch.Commands))
+		for index, inner := range command.Batch.Commands {
+			firstMarkIndex := len(t.marks)
+			result.Batch[index] = t.applyCommand(inner)
+			result.Batch[index].Marks = t.marks[firstMarkIndex:]
+		}
+	default:
+		t.fail(errors.New("shard command has an unknown type; upgrade this coordinator"))
+	}
+	return result
+}
+
+// Publish makes the batch's changes visible.
+func (s *Shard) Publish() {
+	if s.nextMeta == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.meta, s.nextMeta, s.purgedVolumes = s.nextMeta, nil, s.nextPurgedVolumes
+	s.recoveryCount = s.nextRecoveryCount
+	for id, volume := range s.nextVolumes {
+		if s.volumes[id] = volume; volume == nil {
+			delete(s.volumes, id)
+		}
+		if s.onChange != nil {
+			s.onChange(id, volume)
+		}
+	}
+	clear(s.nextVolumes)
+}
+
+// GetMeta returns the shard's settings and counters, or nil while the replica is empty.
+func (s *Shard) GetMeta() *catalogpb.ShardMeta {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.meta
+}
+
+// GetRecoveryCount counts the recoveries, by holdfast recover or by an upload, that may have changed which generations
+// are live. The count is local to this replica and is not stored.
+func (s *Shard) GetRecoveryCount() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.recoveryCount
+}
+
+// GetVolume returns a volume, or nil.
+func (s *Shard) GetVolume(id uint64) *Volume {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.volumes[id]
+}
+
+// WatchVolumes returns every volume and calls onChange with each later version of one, nil once purged, until stop is called.
+// There is one watcher at a time. onChange must neither block nor call the Shard.
+func (s *Shard) WatchVolumes(onChange func(id uint64, volume *Volume)) (volumes []*Volume, stop func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onChange = onChange
+	return slices.Collect(maps.Values(s.volumes)), func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.onChange = nil
+	}
+}
+
+// shardTransaction executes one command.
+type shardTransaction struct {
+	transaction
+	shard *Shard
+	meta  *catalogpb.ShardMeta
+	// editedVolumes are written when the command ends.
+	editedVolumes map[uint64]*Volume
+	marks         []PendingMark
+}
+
+// getVolume returns the current version of a volume, which the caller must not modify, or nil.
+func (t *shardTransaction) getVolume(id uint64) *Volume {
+	if volume, isChanged := t.shard.nextVolumes[id]; isChanged {
+		return volume
+	}
+	return t.shard.volumes[id]
+}
+
+// editVolume returns a modifiable version of a volume, and creates it if it does not exist.
+func (t *shardTransaction) editVolume(id uint64) *Volume {
+	volume := t.shard.nextVolumes[id]
+	if volume == nil {
+		volume = &Volume{ID: id}
+		if published := t.shard.volumes[id]; published != nil {
+			volume = published.clone()
+		}
+		t.shard.nextVolumes[id] = volume
+	}
+	if t.editedVolumes == nil {
+		t.editedVolumes = map[uint64]*Volume{}
+	}
+	volume.Version++
+	t.skipEarlierPlacements(volume)
+	t.editedVolumes[id] = volume
+	return volume
+}
+
+func (t *shardTransaction) flush() {
+	for id, volume := range t.editedVolumes {
+		t.write(makeKey(prefixVolume, id), volume.encode())
+	}
+	t.write(makeKey(prefixMeta), t.meta)
+}

@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+)
+
+// formatVersion is the version of the database's keys, entry data, snapshot chunks and tombstones.
+const formatVersion = 1
+
+// The first byte of each key in a replica's database.
+const (
+	versionPrefix    = 0x01 // formatVersion, one byte
+	hardStatePrefix  = 0x02 // raftpb.HardState
+	appliedPrefix    = 0x03 // consensuspb.AppliedState
+	compactedPrefix  = 0x04 // consensuspb.EntryID of the entry before the log's first
+	logPrefix        = 0x05 // followed by the big-endian index: raftpb.Entry
+	handoverPrefix   = 0x06 // consensuspb.Handover
+	firstStatePrefix = 0x10 // this and above belong to the state machine
+)
+
+const (
+	memTableBytes     = 16 << 20
+	bloomBitsPerKey   = 10
+	indexBlockBytes   = 32 << 10
+	maxCompactionJobs = 3
+)
+
+// seedEntry is the entry that the seed stands for. No log contains it, so an empty replica always needs a snapshot.
+var seedEntry = entryID{term: 1, index: 1}
+
+// entryID identifies a log entry.
+type entryID struct{ term, index uint64 }
+
+func decodeEntryID(id *consensuspb.EntryID) entryID { return entryID{id.GetTerm(), id.GetIndex()} }
+
+func (e entryID) encode() *consensuspb.EntryID {
+	return &consensuspb.EntryID{Term: e.term, Index: e.index}
+}
+
+// isBefore reports whether a log that ends at e is less up to date than one that ends at other.
+func (e entryID) isBefore(other entryID) bool {
+	return e.term < other.term || e.term == other.term && e.index < other.index
+}
+
+func makeLogKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), logPrefix), index)
+}
+
+func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          zeroFillingFS{markerOrderingFS{h.config.filesystem}},
+		Cache:                       h.cache,
+		Logger:                      pebbleLogger{libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")}},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionJobs },
+	}
+	// A snapshot must be in the manifest, not only in the write-ahead log, when its installation returns.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		options.Levels[level].IndexBlockSize = indexBlockBytes
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+// database is a replica's open database.
+type database struct {
+	*pebble.DB
+	monitor *storageMonitor
+}
+
+// openDatabase opens or creates a replica's database and checks its format version.
+func (h *Host) openDatabase(groupID uint32) (*database, error) {
+	path := h.getPath(groupID, databaseSuffix)
+	if err := h.checkManifestMarker(path); err != nil {
+		return nil, fmt.Errorf("opening database %s: %w", path, err)
+	}
+	options, monitor := h.newDatabaseOptions(groupID), &storageMonitor{ctx: h.ctx, logger: h.config.Logger.With("group", groupID)}
+	monitor.observe(options)
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, fmt.Errorf("opening database %s: %w", path, err)
+	}
+	version, err := readValue(db, versionPrefix)
+	if err == nil && version == nil {
+		err = db.Set([]byte{versionPrefix}, []byte{formatVersion}, pebble.Sync)
+	} else if err == nil && !bytes.Equal(version, []byte{formatVersion}) {
+		err = fmt.Errorf("format version is %v; this build supports %d", version, formatVersion)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening database %s: %w", path, err), db.Close())
+	}
+	monitor.isOpen.Store(true)
+	return &database{db, monitor}, nil
+}
+
+// readValue returns a copy of the value of a one-byte key, or nil if the key is absent.
+func readValue(reader pebble.Reader, prefix byte) ([]byte, error) {
+	value, closer, err := reader.Get([]byte{prefix})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// readMessage decodes the value of a one-byte key. An absent key yields an empty message.
+func readMessage(reader pebble.Reader, prefix byte, message proto.Message) error {
+	value, err := readValue(reader, prefix)
+	if err == nil {
+		err = proto.Unmarshal(value, message)
+	}
+	if err != nil {
+		return fmt.Errorf("reading key %#02x: %w", prefix, err)
+	}
+	return nil
+}
+
+func readAppliedState(reader pebble.Reader) (*consensuspb.AppliedState, error) {
+	state := &consensuspb.AppliedState{}
+	return state, readMessage(reader, appliedPrefix, state)
+}
+
+func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return batch.Set(key, value, nil)
+}
+
+// writeBaseKeys calls set, in key order, with the keys of a replica that has state and an empty log.
+func writeBaseKeys(set func(key, value []byte) error, hardState *raftpb.HardState, state *consensuspb.AppliedState) error {
+	if err := set([]byte{versionPrefix}, []byte{formatVersion}); err != nil {
+		return err
+	}
+	for _, record := range []struct {
+		prefix  byte
+		message proto.Message
+	}{{hardStatePrefix, hardState}, {appliedPrefix, state}, {compactedPrefix, state.Entry}} {
+		value, err := proto.Marshal(record.message)
+		if err != nil {
+			return err
+		}
+		if err := set([]byte{record.prefix}, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeSeed(db *pebble.DB, entry entryID, membership *consensuspb.Membership, seed func(*pebble.Batch) error) error {
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	if seed != nil {
+		if err := seed(batch); err != nil {
+			return err
+		}
+	}
+	hardState := &raftpb.HardState{Term: new(entry.term), Commit: new(entry.index)}
+	state := &consensuspb.AppliedState{Entry: entry.encode(), Membership: membership}
+	if err := writeBaseKeys(func(key, value []byte) error { return batch.Set(key, value, nil) }, hardState, state); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// cutField splits off the first field that protowire.AppendBytes wrote: a varint length, then that many bytes.
+func cutField(buffer []byte) (field, rest []byte, err error) {
+	field, length := protowire.ConsumeBytes(buffer)
+	if length < 0 {
+		return nil, nil, fmt.Errorf("invalid field in a buffer of %d bytes: %v", len(buffer), protowire.ParseError(length))
+	}
+	return slices.Clip(field), buffer[length:], nil
+}

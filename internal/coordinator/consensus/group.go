@@ -1,0 +1,269 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// MaxCommandBytes is the size of the largest command.
+const MaxCommandBytes = 12 << 20
+
+// Propose and ConfirmLeadership return CodeOverloaded while a group's unfinished requests exceed either limit.
+const (
+	maxPendingRequests = 1 << 16
+	maxPendingBytes    = 128 << 20
+)
+
+// inboxCapacity bounds the received messages that wait for the Raft loop. More are dropped, and Raft resends them.
+const inboxCapacity = 4096
+
+// Status is a replica's view of its group.
+type Status struct {
+	// Leader is the presumed leader's address, or empty.
+	Leader string
+	// IsLeader is true while the replica leads and has applied an entry of its term.
+	IsLeader bool
+	// Recovering is true until the replica's log is known to contain everything that it may have acknowledged.
+	Recovering bool
+	// HasState is false until an empty replica receives its snapshot.
+	HasState           bool
+	Term, AppliedIndex uint64
+	Voters, Learners   []string
+}
+
+// Group is a host's replica of one Raft group.
+type Group struct {
+	host         *Host
+	id           uint32
+	logger       *slog.Logger
+	db           *pebble.DB
+	monitor      *storageMonitor
+	stateMachine StateMachine
+	replica      *replica
+
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	inbox  chan inboundMessage
+	calls  chan func(*replica) error
+	wakeup chan struct{}
+
+	intendedMembership atomic.Pointer[consensuspb.Membership]
+	receiver           snapshotReceiver
+	exports            exportTable
+
+	// databaseMutex is held exclusively to install a snapshot and to close db.
+	databaseMutex sync.RWMutex
+	isClosed      bool
+
+	statusMutex   sync.Mutex
+	status        Status
+	isConfirmed   atomic.Bool
+	storageStatus atomic.Pointer[storageStatus]
+
+	queueMutex                 sync.Mutex
+	queuedProposals            []*request
+	queuedReads                []*request
+	pendingCount, pendingBytes int
+}
+
+// request is a call of Propose or ConfirmLeadership.
+type request struct {
+	ctx     context.Context
+	command []byte
+	size    int
+	result  any
+	err     error
+	done    chan struct{}
+}
+
+func newGroup(host *Host, id uint32, db *database, trustDisk bool) (*Group, error) {
+	g := &Group{
+		host: host, id: id, db: db.DB, monitor: db.monitor,
+		logger:       host.config.Logger.With("group", id),
+		stateMachine: host.config.NewStateMachine(id),
+		inbox:        make(chan inboundMessage, inboxCapacity),
+		calls:        make(chan func(*replica) error),
+		wakeup:       make(chan struct{}, 1),
+	}
+	var err error
+	if g.replica, err = newReplica(g, trustDisk); err != nil {
+		return nil, err
+	}
+	if err := g.stateMachine.Load(g.db); err != nil {
+		return nil, err
+	}
+	g.ctx, g.cancel = context.WithCancel(host.ctx)
+	g.storageStatus.Store(&storageStatus{checkedAt: time.Now()})
+	g.replica.publishStatus()
+	return g, nil
+}
+
+// run drives the replica until it stops, and closes it. It returns the membership that removed the replica, if one did.
+func (g *Group) run() (*consensuspb.Membership, error) {
+	err := g.replica.runLoop()
+	if err != nil {
+		g.logger.Error("replica failed", "error", err)
+	}
+	g.cancel()
+	g.replica.stop()
+	if err == nil && g.replica.canHandOver() && g.replica.writer.isIdle() {
+		err = g.replica.storeHandover()
+	}
+	return g.replica.tombstone, errors.Join(err, g.discardStagedSnapshot(), g.closeDatabase())
+}
+
+func (g *Group) closeDatabase() error {
+	g.databaseMutex.Lock()
+	defer g.databaseMutex.Unlock()
+	g.isClosed = true
+	return g.db.Close()
+}
+
+// ID returns the group's ID.
+func (g *Group) ID() uint32 { return g.id }
+
+// StateMachine returns the replica's state machine.
+func (g *Group) StateMachine() StateMachine { return g.stateMachine }
+
+// Done returns a channel that is closed when the replica stops, because it was removed or the host stopped.
+func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
+
+// GetStatus returns the replica's current status.
+func (g *Group) GetStatus() Status {
+	g.statusMutex.Lock()
+	status := g.status
+	g.statusMutex.Unlock()
+	status.Voters, status.Learners = slices.Clone(status.Voters), slices.Clone(status.Learners)
+	return status
+}
+
+// IsConfirmed reports whether the published state includes every command that was committed before this process started.
+// Until then the state may be that of an old disk. Once true, it stays true.
+func (g *Group) IsConfirmed() bool { return g.isConfirmed.Load() }
+
+// Propose replicates command and returns the result of applying it. The caller must not modify command afterwards.
+//
+// A replica that does not lead, or that loses the leadership first, returns CodeNotLeader. After that error, or the
+// end of ctx, the command may still be applied. A command whose ctx derives from Lead's is appended only in that term.
+// Commands are applied in the order of the calls.
+func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) > MaxCommandBytes {
+		return nil, link.Errorf(link.CodeInvalid, "command has %d bytes; the maximum is %d", len(command), MaxCommandBytes)
+	}
+	return g.submitRequest(ctx, &g.queuedProposals, command)
+}
+
+// ConfirmLeadership returns nil once a quorum has confirmed, after the call began, that this replica leads, and the
+// state machine has published every command committed before the call. Concurrent calls share one round of heartbeats.
+func (g *Group) ConfirmLeadership(ctx context.Context) error {
+	_, err := g.submitRequest(ctx, &g.queuedReads, nil)
+	return err
+}
+
+func (g *Group) submitRequest(ctx context.Context, queue *[]*request, command []byte) (any, error) {
+	request := &request{ctx: ctx, command: command, size: len(command), done: make(chan struct{})}
+	g.queueMutex.Lock()
+	if count, size := g.pendingCount, g.pendingBytes; count >= maxPendingRequests || size+request.size > maxPendingBytes {
+		g.queueMutex.Unlock()
+		return nil, link.Errorf(link.CodeOverloaded, "group %d has %d unfinished requests of %d bytes", g.id, count, size)
+	}
+	g.pendingCount++
+	g.pendingBytes += request.size
+	*queue = append(*queue, request)
+	isFirst := len(*queue) == 1
+	g.queueMutex.Unlock()
+	if isFirst {
+		syncutil.Notify(g.wakeup)
+	}
+	if g.ctx.Err() != nil { // the loop may have drained the queue for the last time
+		return nil, g.newNotLeaderError("")
+	}
+	select {
+	case <-request.done:
+		return request.result, request.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (g *Group) takeRequests(queue *[]*request) []*request {
+	g.queueMutex.Lock()
+	defer g.queueMutex.Unlock()
+	requests := *queue
+	*queue = nil
+	return requests
+}
+
+func (g *Group) finishRequests(requests []*request, err error) {
+	if len(requests) == 0 {
+		return
+	}
+	g.queueMutex.Lock()
+	g.pendingCount -= len(requests)
+	for _, request := range requests {
+		g.pendingBytes -= request.size
+	}
+	g.queueMutex.Unlock()
+	for _, request := range requests {
+		request.err = err
+		close(request.done)
+	}
+}
+
+// View calls read with the replica's database, which is neither replaced by a snapshot nor closed until read returns.
+// Commands are still applied meanwhile, so use one iterator for a consistent view of several keys. Calls must not nest,
+// and read must not wait for Propose or ConfirmLeadership.
+func (g *Group) View(read func(reader pebble.Reader) error) error {
+	g.databaseMutex.RLock()
+	defer g.databaseMutex.RUnlock()
+	if g.isClosed {
+		return g.newClosedError()
+	}
+	return read(g.db)
+}
+
+// SetMembers sets the membership toward which this replica moves the group, one member at a time, whenever it leads.
+// It transfers the leadership to voters[0] while that member is healthy. An invalid membership is logged and ignored.
+func (g *Group) SetMembers(voters, learners []string) {
+	membership := &consensuspb.Membership{Voters: slices.Clone(voters), Learners: slices.Clone(learners)}
+	if err := validateMembership(membership); err != nil {
+		g.logger.Error("ignoring the intended membership", "error", err)
+		return
+	}
+	g.intendedMembership.Store(membership)
+}
+
+// callInLoop runs function in the Raft loop and waits for it. An error from function is fatal to the host.
+func (g *Group) callInLoop(ctx context.Context, function func(*replica) error) error {
+	result := make(chan error, 1)
+	call := func(r *replica) error {
+		err := g.newClosedError() // the result if function panics
+		defer func() { result <- err }()
+		err = function(r)
+		return err
+	}
+	select {
+	case g.calls <- call:
+		return <-result
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.ctx.Done():
+		return g.newClosedError()
+	}
+}
+
+func (g *Group) newClosedError() error {
+	return link.Errorf(link.CodeUnavailable, "the replica of group %d on %s is closed", g.id, g.host.config.Address)
+}

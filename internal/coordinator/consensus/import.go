@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// stagedImport is exported state that waits, as sorted tables, for Restore.
+type stagedImport struct {
+	*stagedSnapshot
+	isComplete bool
+}
+
+// ImportChunk stages a chunk of ReadExport for a group that this host lacks. Chunk 0 replaces any earlier import.
+// A restart discards the import.
+func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
+	h.importMutex.Lock()
+	defer h.importMutex.Unlock()
+	if h.GetGroup(groupID) != nil || h.getTombstone(groupID) != nil {
+		return link.Errorf(link.CodeConflict, "%s has or had a replica of group %d; expected an empty data directory", h.config.Address, groupID)
+	}
+	if chunk.Sequence == 0 {
+		if err := h.beginImport(groupID, importID); err != nil {
+			return err
+		}
+	}
+	staged := h.imports[groupID]
+	if staged == nil || staged.isComplete || staged.transferID != importID || staged.nextSequence != chunk.Sequence {
+		return link.Errorf(link.CodeAborted, "chunk %d of import %x of group %d is not the expected chunk", chunk.Sequence, importID, groupID)
+	}
+	err := DecodeRecords(chunk.Records, staged.addRecord)
+	if err == nil && chunk.IsLast {
+		err = staged.finishTable()
+	}
+	if err != nil {
+		return errors.Join(err, h.discardImport(groupID))
+	}
+	staged.nextSequence, staged.isComplete = chunk.Sequence+1, chunk.IsLast
+	return nil
+}
+
+// importChunkBytes is the size at which ImportRecords passes a chunk on.
+const importChunkBytes = 1 << 20
+
+// ImportRecords stages, as one import, the state machine's keys and values that produce writes in key order.
+func (h *Host) ImportRecords(groupID uint32, importID uint64, produce func(write func(key, value []byte) error) error) error {
+	var chunk Chunk
+	err := produce(func(key, value []byte) error {
+		if chunk.Records = protowire.AppendBytes(protowire.AppendBytes(chunk.Records, key), value); len(chunk.Records) < importChunkBytes {
+			return nil
+		}
+		err := h.ImportChunk(groupID, importID, chunk)
+		chunk = Chunk{Sequence: chunk.Sequence + 1, Records: chunk.Records[:0]}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	chunk.IsLast = true
+	return h.ImportChunk(groupID, importID, chunk)
+}
+
+// beginImport requires importMutex.
+func (h *Host) beginImport(groupID uint32, importID uint64) error {
+	if err := h.discardImport(groupID); err != nil {
+		return err
+	}
+	staged := &stagedImport{stagedSnapshot: h.newStagedSnapshot(groupID, importSuffix, importID)}
+	h.imports[groupID] = staged
+	return staged.filesystem.MkdirAll(staged.directory, 0o700)
+}
+
+// discardImport requires importMutex.
+func (h *Host) discardImport(groupID uint32) error {
+	staged := h.imports[groupID]
+	if staged == nil {
+		return nil
+	}
+	delete(h.imports, groupID)
+	return staged.removeDirectory()
+}
+
+// restoreIndexesPerTerm lets a group commit a million entries a second and still stay behind a later restore.
+const restoreIndexesPerTerm = 1000
+
+func makeRestoreSeed(timeMs uint64) entryID {
+	return entryID{term: timeMs, index: timeMs * restoreIndexesPerTerm}
+}
+
+// isSeed reports whether a log that ends at entry is empty, or as Bootstrap or Restore left it.
+func isSeed(entry entryID) bool {
+	return entry.index <= seedEntry.index || entry.term > seedEntry.term && entry == makeRestoreSeed(entry.term)
+}
+
+// RestoreOptions describe a group that replaces a lost one. Every member must be given the same.
+type RestoreOptions struct {
+	Voters, Learners []string
+	// Time must be later than any restore of the lost group.
+	Time time.Time
+	// ImportID names the complete import that Seed reads and changes. Zero starts without keys.
+	ImportID uint64
+	Seed     func(*pebble.Batch) error
+}
+
+// Restore creates this host's replica of a restored group, unless the group's leader already has.
+//
+// The group's first term and index grow with options.Time faster than a running group's. So a disk of the lost group
+// is an ordinary old disk: it wins no election, and a snapshot replaces it.
+func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
+	h.importMutex.Lock()
+	defer h.importMutex.Unlock()
+	var ingest func(*pebble.DB) error
+	if options.ImportID != 0 {
+		staged := h.imports[groupID]
+		if staged == nil || !staged.isComplete || staged.transferID != options.ImportID {
+			return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, options.ImportID, groupID)
+		}
+		ingest = func(db *pebble.DB) error { return db.Ingest(context.Background(), staged.paths) }
+	}
+	entry := makeRestoreSeed(uint64(options.Time.UnixMilli()))
+	_, err := h.seedGroup(groupID, entry, options.Voters, options.Learners, ingest, options.Seed)
+	return errors.Join(err, h.discardImport(groupID))
+}

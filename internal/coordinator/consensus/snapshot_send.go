@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const (
+	snapshotChunkBytes   = 1 << 20
+	snapshotChunkTimeout = time.Minute
+	// snapshotInstallTimeout applies to the last chunk, whose response waits for StateMachine.Load.
+	snapshotInstallTimeout = 10 * time.Minute
+	snapshotRetryInterval  = 500 * time.Millisecond
+)
+
+// startSnapshotTransfer sends the current state to a member in the background, unless a transfer to it is running.
+func (r *replica) startSnapshotTransfer(address string, term uint64) {
+	id := computeMemberID(address)
+	if r.outgoingSnapshots[id] {
+		return
+	}
+	r.outgoingSnapshots[id] = true
+	r.goroutines.Go(func() {
+		status, startTime := raft.SnapshotFinish, time.Now()
+		if err := r.sendSnapshot(address, term); err == nil {
+			r.logger.Info("snapshot sent", "member", address, "duration", time.Since(startTime))
+		} else if r.ctx.Err() == nil {
+			r.logger.Warn("snapshot not sent", "member", address, "error", err)
+			status = raft.SnapshotFailure
+			syncutil.Sleep(r.ctx, snapshotRetryInterval)
+		}
+		// An error here means that the replica has stopped.
+		_ = r.callInLoop(r.ctx, func(r *replica) error {
+			delete(r.outgoingSnapshots, id)
+			r.node.ReportSnapshot(id, status)
+			return nil
+		})
+	})
+}
+
+// sendSnapshot streams one iterator's view of the state. It reads the next chunk while the previous one is in flight.
+func (g *Group) sendSnapshot(address string, term uint64) (err error) {
+	iterator, err := g.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	state := &consensuspb.AppliedState{}
+	if !iterator.SeekGE([]byte{appliedPrefix}) || iterator.Key()[0] != appliedPrefix {
+		return fmt.Errorf("key %#02x is missing", appliedPrefix)
+	}
+	if err := proto.Unmarshal(iterator.Value(), state); err != nil {
+		return err
+	}
+	caller := link.WithBackground(g.host.config.Pool.Get(address))
+	calls, ctx := errgroup.WithContext(g.ctx)
+	calls.SetLimit(1)
+	transferID := rand.Uint64()
+	iterator.SeekGE([]byte{firstStatePrefix})
+	for sequence, isLast := uint64(0), false; !isLast && ctx.Err() == nil; sequence++ {
+		payload, err := readSnapshotPayload(iterator)
+		if err != nil {
+			return errors.Join(err, calls.Wait())
+		}
+		isLast = !iterator.Valid()
+		chunk := &consensuspb.SnapshotChunk{
+			GroupId: g.id, TransferId: transferID, Sequence: sequence, IsLast: isLast,
+			Sender: g.host.config.Address, Term: term, State: state, FormatVersion: formatVersion,
+		}
+		calls.Go(func() error {
+			timeout := snapshotChunkTimeout
+			if chunk.IsLast {
+				timeout = snapshotInstallTimeout
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_, _, err := snapshotMethod.CallWithPayload(ctx, caller, chunk, payload)
+			return err
+		})
+	}
+	return errors.Join(calls.Wait(), g.ctx.Err())
+}
+
+// readSnapshotPayload encodes keys and values from the iterator's position until the payload has snapshotChunkBytes.
+func readSnapshotPayload(iterator *pebble.Iterator) ([]byte, error) {
+	payload := make([]byte, 0, snapshotChunkBytes+snapshotChunkBytes/16)
+	for ; iterator.Valid() && len(payload) < snapshotChunkBytes; iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		payload = protowire.AppendBytes(protowire.AppendBytes(payload, iterator.Key()), value)
+	}
+	return payload, iterator.Error()
+}

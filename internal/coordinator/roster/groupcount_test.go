@@ -1,0 +1,14 @@
+package roster
+
+import (
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func TestPlacementSpansGroupsThatAcknowledgementNeeds(t *testing.T) {
+	if policy.RequiredGroupCount != wire.AcknowledgementGroups {
+		t.Errorf("policy.RequiredGroupCount is %d; expected %d", policy.RequiredGroupCount, wire.AcknowledgementGroups)
+	}
+}

@@ -1,0 +1,91 @@
+package roster
+
+import (
+	"context"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// recordInterval is the policy time between observations, bounded in real time by the two values below.
+	recordInterval    = time.Minute
+	minRecordInterval = 100 * time.Millisecond
+	maxRecordInterval = 5 * time.Second
+	// checkpointInterval is the policy time between observations of every peer, which let older history be pruned.
+	checkpointInterval = 24 * time.Hour
+	// maxPeersPerObservation keeps a Raft entry under about a megabyte.
+	maxPeersPerObservation = 4096
+)
+
+// Record passes the roster's changes to commit as observations, until ctx ends or commit fails.
+// lastObservation is the end of the stored history; the time since then is recorded as unknown.
+func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, commit func(*wire.Observation) error) error {
+	changes, cancel := r.Subscribe()
+	defer cancel()
+	recorder := recorder{commit: commit, specs: map[uint64]*wire.PeerSpec{}}
+	unobserved := changes.Take()
+	for peerID, peer := range unobserved {
+		peer.State = policy.StateUnknown
+		unobserved[peerID] = peer
+	}
+	if err := recorder.record(lastObservation, unobserved); err != nil {
+		return err
+	}
+	// The history is stored in time order, and the previous leader's clock may have been ahead of this one.
+	var clockOffset time.Duration
+	r.Read(func(table *Table) { clockOffset = max(0, lastObservation-table.Now) })
+	for nextCheckpoint := time.Duration(0); ; {
+		var now time.Duration
+		var peers map[uint64]Peer
+		r.Read(func(table *Table) {
+			if now = table.Now; now >= nextCheckpoint {
+				nextCheckpoint = now + checkpointInterval
+				for _, peer := range table.Peers {
+					changes.Put(peer.ID, peer)
+				}
+			}
+			peers = changes.Take()
+		})
+		if err := recorder.record(now+clockOffset, peers); err != nil {
+			return err
+		}
+		if !syncutil.Sleep(ctx, max(minRecordInterval, r.ConvertToRealTime(recordInterval, maxRecordInterval))) {
+			return ctx.Err()
+		}
+	}
+}
+
+type recorder struct {
+	commit func(*wire.Observation) error
+	// specs holds the declarations that were already committed.
+	specs map[uint64]*wire.PeerSpec
+}
+
+// record commits the states of peers. It commits an empty observation too, which extends the observed time.
+func (r *recorder) record(now time.Duration, peers map[uint64]Peer) error {
+	observation, peerCount := &wire.Observation{PolicyMs: now.Milliseconds()}, 0
+	for _, peer := range peers {
+		if peer.Spec != r.specs[peer.ID] {
+			r.specs[peer.ID] = peer.Spec
+			observation.Peers = append(observation.Peers, &wire.PeerRecord{PeerId: peer.ID, Spec: peer.Spec})
+		}
+		switch peer.State {
+		case policy.StateOnline:
+			observation.OnlinePeerIds = append(observation.OnlinePeerIds, peer.ID)
+		case policy.StateUnknown:
+			observation.UnknownPeerIds = append(observation.UnknownPeerIds, peer.ID)
+		case policy.StateDeparted, policy.StateExpired:
+			observation.OfflinePeerIds = append(observation.OfflinePeerIds, peer.ID)
+		}
+		if peerCount++; peerCount%maxPeersPerObservation == 0 {
+			if err := r.commit(observation); err != nil {
+				return err
+			}
+			observation = &wire.Observation{PolicyMs: now.Milliseconds()}
+		}
+	}
+	return r.commit(observation)
+}

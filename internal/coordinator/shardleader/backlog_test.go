@@ -1,0 +1,27 @@
+package shardleader
+
+import (
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+)
+
+func TestLargeBacklogIsScannedInSeveralCalls(t *testing.T) {
+	// No machine visits this many volumes within scanBudget.
+	const volumeCount = 500_000
+	m := &maintenance{working: make(map[*volumeState]struct{}, volumeCount)}
+	volume := &catalog.Volume{}
+	for range volumeCount {
+		m.working[&volumeState{volume: volume, work: &volumeWork{}}] = struct{}{}
+	}
+	m.startVolumeTasks(t.Context())
+	if len(m.working) == 0 {
+		t.Fatal("one call visited every volume; expected it to stop at scanBudget")
+	}
+	for len(m.unscanned) > 0 {
+		m.startVolumeTasks(t.Context())
+	}
+	if len(m.working) > 0 {
+		t.Errorf("%d idle volumes remain after a whole pass; expected 0", len(m.working))
+	}
+}

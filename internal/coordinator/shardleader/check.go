@@ -1,0 +1,358 @@
+package shardleader
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// checkPageVolumes and verifyPageVolumes are the volumes of one CheckShard call, without and with verification.
+	checkPageVolumes  = 4096
+	verifyPageVolumes = 4
+	maxPageFindings   = 1 << 16
+	// maxPageHolders bounds the absent holders that one CheckShard response names, and so its size.
+	maxPageHolders = 1 << 14
+)
+
+// CheckShard classifies the live files of a page of volumes.
+func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest) (*wire.CheckShardResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	pageSize := checkPageVolumes
+	if request.Verify {
+		pageSize = verifyPageVolumes
+	}
+	volumeIDs, err := l.listVolumePage(request.FirstVolumeId, pageSize+1)
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.CheckShardResponse{ProblemCounts: map[string]int64{}}
+	if len(volumeIDs) > pageSize {
+		response.NextVolumeId, volumeIDs = volumeIDs[pageSize], volumeIDs[:pageSize]
+	}
+	for _, volumeID := range volumeIDs {
+		if volume := l.Shard.GetVolume(volumeID); volume != nil {
+			if err := l.checkVolume(ctx, volume, request, response); err != nil {
+				return nil, err
+			}
+		}
+	}
+	holderCount := 0
+	for _, finding := range response.Findings {
+		if holderCount += len(finding.AbsentCopies); holderCount > maxPageHolders {
+			finding.AbsentCopies = nil
+		}
+	}
+	return response, nil
+}
+
+// CheckFiles classifies those of the request's files that exist.
+func (l *Leader) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest) (*wire.CheckFilesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	generationsByVolume := map[uint64]seqset.Set{}
+	for _, fileID := range request.FileIds {
+		file, err := l.readFile(fileID)
+		if err != nil {
+			return nil, err
+		}
+		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			generationsByVolume[file.VolumeId] = generationsByVolume[file.VolumeId].Union(seqset.Of(file.Generation))
+		}
+	}
+	var mutex sync.Mutex
+	response := &wire.CheckFilesResponse{}
+	volumes, ctx := errgroup.WithContext(ctx)
+	volumes.SetLimit(verifyPageVolumes)
+	for volumeID, generations := range generationsByVolume {
+		volumes.Go(func() error {
+			check, err := l.inspectVolume(ctx, selectFiles(l.getVolume(volumeID), generations), request.Verify)
+			if err != nil {
+				return err
+			}
+			findings, err := l.listFindings(check, check.volume.Live.Intersect(l.getVolume(volumeID).Live), len(request.FileIds))
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.Findings = append(response.Findings, findings...)
+			return err
+		})
+	}
+	return response, volumes.Wait()
+}
+
+// CheckReferences returns the references that the shard's current state lacks.
+func (l *Leader) CheckReferences(ctx context.Context, request *wire.CheckReferencesRequest) (*wire.CheckReferencesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	response := &wire.CheckReferencesResponse{}
+	return response, l.Group.View(func(reader pebble.Reader) (err error) {
+		response.Missing, err = catalog.FindMissingReferences(reader, request.References)
+		return err
+	})
+}
+
+// CountDependentFiles counts the files that could not be read without the request's peers.
+func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	volumeIDs, err := l.listVolumePage(0, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(request.PeerIds)
+	slices.Sort(request.RevokedPeerIds)
+	response := &wire.DependentFilesResponse{}
+	for _, volumeID := range volumeIDs {
+		volume := l.getVolume(volumeID)
+		var held, reachableElsewhere seqset.Set
+		for _, holder := range volume.Holders {
+			_, isSelected := slices.BinarySearch(request.PeerIds, holder.PeerID)
+			_, isRevoked := slices.BinarySearch(request.RevokedPeerIds, holder.PeerID)
+			switch {
+			case isRevoked:
+			case isSelected:
+				held = held.Union(volume.ListCopies(&holder))
+			case l.getClass(&holder).includes(classOnline):
+				reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
+			}
+		}
+		response.FileCount += held.Subtract(reachableElsewhere).Count()
+	}
+	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover
+	// does, and its records also cover the peers that this leader has not seen.
+	listedCounts := l.history.countUnrecordedCopies()
+	return response, l.Group.View(func(reader pebble.Reader) error {
+		unconfirmedCounts, err := catalog.CountUnconfirmedCopies(reader)
+		for _, peerID := range request.PeerIds {
+			response.FileCount += max(listedCounts[peerID], unconfirmedCounts[peerID])
+		}
+		return err
+	})
+}
+
+func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		volumeIDs, err = catalog.ListVolumeIDs(reader, firstVolumeID, limit)
+		return err
+	})
+	return volumeIDs, err
+}
+
+// checkVolume adds a volume's counts and findings to response.
+func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) error {
+	if request.SampleFraction > 0 {
+		volume = selectFiles(volume, l.drawFiles(volume.Live, request.SampleFraction))
+	}
+	if volume.Live.IsEmpty() {
+		return nil
+	}
+	check, err := l.inspectVolume(ctx, volume, request.Verify)
+	if err != nil {
+		return err
+	}
+	response.FileCount += volume.Live.Count()
+	var listed seqset.Set
+	for problem, files := range check.problems {
+		response.ProblemCounts[problem] += files.Count()
+		listed = listed.Union(files)
+	}
+	if volume.ID == request.AfterVolumeId {
+		listed = listed.Subtract(seqset.Range(0, request.AfterGeneration+1))
+	}
+	remainingCount := int(min(request.MaxFindings, maxPageFindings)) - len(response.Findings)
+	if volume.ID < request.AfterVolumeId || remainingCount <= 0 || listed.IsEmpty() {
+		return nil
+	}
+	findings, err := l.listFindings(check, listed, remainingCount)
+	response.Findings = append(response.Findings, findings...)
+	return err
+}
+
+func (l *Leader) drawFiles(files seqset.Set, fraction float64) seqset.Set {
+	var sample []uint64
+	for generation := range files.All() {
+		if l.random.Float64() < fraction {
+			sample = append(sample, generation)
+		}
+	}
+	return seqset.Of(sample...)
+}
+
+// selectFiles returns a view of volume without its other live files.
+func selectFiles(volume *catalog.Volume, files seqset.Set) *catalog.Volume {
+	view := *volume
+	view.Live = volume.Live.Intersect(files)
+	return &view
+}
+
+// volumeCheck has the files with each problem, and what was found of each holder.
+type volumeCheck struct {
+	volume   *catalog.Volume
+	problems map[string]seqset.Set
+	holders  []holderCheck
+}
+
+// holderCheck divides the copies of a holder that was online. Without a verification all count as good.
+type holderCheck struct {
+	// class is fixed before the verification, so that a holder that returns meanwhile does not count as verified.
+	class holderClass
+	// unread copies are those of a holder that is still online, whose reads did not finish.
+	good, bad, unread seqset.Set
+}
+
+func (l *Leader) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
+	holders := make([]holderCheck, len(volume.Holders))
+	l.Roster.Read(func(table *roster.Table) {
+		for index := range holders {
+			holders[index].class = newClassifier(table)(&volume.Holders[index])
+		}
+	})
+	var jobs sync.WaitGroup
+	for index := range holders {
+		holder, check := &volume.Holders[index], &holders[index]
+		switch {
+		case !check.class.includes(classOnline):
+		case shouldVerify:
+			jobs.Go(func() { l.verifyHolder(ctx, volume, holder, check) })
+		default:
+			check.good = volume.ListCopies(holder)
+		}
+	}
+	jobs.Wait()
+	return volumeCheck{volume, l.classifyFiles(volume, holders), holders}, ctx.Err()
+}
+
+// listFindings describes the first maxCount of generations.
+func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCount int) (findings []*wire.Finding, err error) {
+	files, _, err := l.readManifest(check.volume.ID, generations, maxCount, unlimitedBytes)
+	names := slices.Sorted(maps.Keys(check.problems))
+	for _, file := range files {
+		finding := &wire.Finding{
+			VolumeId: check.volume.ID, File: file,
+			Problems: slices.DeleteFunc(slices.Clone(names), func(problem string) bool { return !check.problems[problem].Contains(file.Generation) }),
+		}
+		l.Roster.Read(func(table *roster.Table) {
+			for index, holder := range check.volume.Holders {
+				switch {
+				case check.holders[index].bad.Contains(file.Generation):
+					finding.BadCopyCount++
+				case !holder.HasFile(file.Generation):
+				case check.holders[index].good.Contains(file.Generation):
+					finding.GoodCopyCount++
+				default:
+					finding.AbsentCopies = append(finding.AbsentCopies, describeCopy(table, &holder))
+				}
+			}
+		})
+		findings = append(findings, finding)
+	}
+	return findings, err
+}
+
+// verifyHolder reads back an online holder's copies. A copy is bad only on evidence of its damage, because a read also
+// fails when a gateway restarts or the peer leaves.
+func (l *Leader) verifyHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, check *holderCheck) {
+	copies := volume.ListCopies(holder)
+	intact, damaged := l.readBackCopies(ctx, volume.ID, holder.PeerID, copies)
+	damaged = damaged.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
+	live := volume.Live.Intersect(l.getVolume(volume.ID).Live)
+	check.bad = damaged.Intersect(live)
+	// A file that was deleted meanwhile has no problem.
+	check.good = intact.Union(copies.Subtract(live)).Subtract(check.bad)
+	if l.getClass(holder).includes(classOnline) {
+		check.unread = copies.Subtract(check.good).Subtract(check.bad)
+	}
+}
+
+// readBackCopies verifies a peer's copies.
+func (l *Leader) readBackCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact, damaged seqset.Set) {
+	job := &copyJob{volumeID: volumeID, files: copies, sourcePeerIDs: []uint64{peerID}}
+	if err := l.verifyAllBatches(ctx, job); err != nil {
+		l.Logger.Info("a copy failed verification", "error", err)
+	}
+	return job.copied, job.damaged
+}
+
+// verifyAllBatches runs a job without a destination. Each batch is its own job, because a job ends after two failed batches.
+func (l *Leader) verifyAllBatches(ctx context.Context, job *copyJob) (firstFailure error) {
+	for remaining := job.files; ; {
+		if remaining = remaining.Intersect(l.getVolume(job.volumeID).Live); remaining.IsEmpty() {
+			return firstFailure
+		}
+		batch := &copyJob{volumeID: job.volumeID, sourcePeerIDs: job.sourcePeerIDs}
+		var err error
+		if _, batch.files, err = l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes); err == nil {
+			err = l.runCopyJob(ctx, batch)
+		}
+		job.copied, job.damaged = job.copied.Union(batch.copied), job.damaged.Union(batch.damaged)
+		job.transferredBytes += batch.transferredBytes
+		remaining, firstFailure = remaining.Subtract(batch.files), cmp.Or(firstFailure, err)
+		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed && !batch.isSourceOverloaded {
+			return firstFailure
+		}
+	}
+}
+
+// listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
+func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	damaged, err := l.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
+	if err != nil {
+		l.Logger.Debug("a peer did not list its damaged copies", "error", err)
+		return ""
+	}
+	return damaged
+}
+
+// classifyFiles returns the files that have each problem. Bad copies do not count as copies.
+func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
+	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
+	copiesByGroup := groupCopies{}
+	var withGoodCopy, withBadCopy, withUnreadCopy seqset.Set
+	l.Roster.Read(func(table *roster.Table) {
+		for index, holder := range volume.Holders {
+			check := holders[index]
+			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)
+			withGoodCopy, withBadCopy, withUnreadCopy = withGoodCopy.Union(check.good), withBadCopy.Union(check.bad), withUnreadCopy.Union(check.unread)
+			reachable.add(check.good.Union(check.unread))
+			if !check.class.includes(classCounted) {
+				continue
+			}
+			counted.add(copies)
+			if peer.Index >= 0 {
+				copiesByGroup.add(table.Population.GetFactors(peer.Index).Group, copies)
+			}
+		}
+	})
+	lost, unreachable := counted.listBelow(1), reachable.listBelow(1)
+	problems := map[string]seqset.Set{
+		wire.ProblemLost:        lost,
+		wire.ProblemUnreachable: unreachable.Subtract(lost),
+		wire.ProblemBelowFloor:  reachable.listBelow(int(l.Settings.Floor)).Subtract(unreachable),
+		wire.ProblemFewGroups:   volume.Live.Subtract(copiesByGroup.listSpread(volume.Live)).Subtract(lost),
+		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
+		wire.ProblemBadCopy:     withBadCopy,
+	}
+	if !withUnreadCopy.IsEmpty() {
+		problems[wire.ProblemUnreadCopy], problems[wire.ProblemUnverified] = withUnreadCopy, withUnreadCopy.Subtract(withGoodCopy)
+	}
+	return problems
+}

@@ -1,0 +1,240 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+)
+
+const (
+	// A peer that is full, or to which maxDestinationFailures transfers of a volume failed in a row, is not a destination of that
+	// volume for at least destinationRetryDelay.
+	maxDestinationFailures = 2
+	destinationRetryDelay  = 30 * time.Second
+	// Each refusal wastes a source's uplink, so the delay doubles with each: at once for a full peer, and otherwise after
+	// transientRefusalCount.
+	transientRefusalCount      = 8
+	maxDestinationRetryDoubles = 7
+	// maxAbandonmentCount is above 1, because the policy may choose a slow peer again while the volume waits for its turn.
+	maxAbandonmentCount = 3
+	// maxDeliveryTime is how long a completion, a release or a reconstruction may postpone a repair of its volume.
+	maxDeliveryTime = time.Minute
+)
+
+// destinationFailure describes the transfers of one volume to one peer since the last that succeeded.
+type destinationFailure struct {
+	failureCount, refusalCount int
+	retryTime                  time.Time
+	lastErr                    error
+	// refusedFiles is the files for which the peer had no space, or that it refused in transientRefusalCount transfers.
+	refusedFiles seqset.Set
+}
+
+func (f destinationFailure) isPersistent() bool {
+	return f.failureCount >= maxDestinationFailures || !f.refusedFiles.IsEmpty()
+}
+
+func (s *volumeState) isFailedDestination(peerID uint64) bool {
+	return time.Now().Before(s.failedDestinations[peerID].retryTime)
+}
+
+// finishTransfer notes the result of a job with a destination. slot is the one whose backoff delays the next attempt.
+func (m *maintenance) finishTransfer(state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
+	peerID := job.destination.PeerID
+	if err != nil && job.transferredBytes > 0 {
+		// The job may have written copies whose confirmation was lost.
+		m.queueInventory(m.getPeer(peerID))
+	}
+	m.dirty[state] = struct{}{}
+	if err == nil {
+		delete(state.failedDestinations, peerID)
+	}
+	if err == nil || errors.Is(err, context.Canceled) || link.GetCode(err) == link.CodeNotLeader {
+		return
+	}
+	if state.failedDestinations == nil {
+		state.failedDestinations = map[uint64]destinationFailure{}
+	}
+	failure := state.failedDestinations[peerID]
+	failure.failureCount, failure.lastErr = failure.failureCount+1, err
+	switch {
+	case job.isDestinationFull:
+		failure.refusedFiles, failure.refusalCount = job.files.Subtract(job.copied), max(failure.refusalCount+1, transientRefusalCount)
+		slot.retryTime, slot.failureCount = time.Time{}, 0
+	case job.hasPeerFailed && job.transferredBytes > 0:
+		// A job whose sources returned nothing is no evidence against its destination.
+		if failure.refusalCount++; failure.refusalCount >= transientRefusalCount {
+			failure.refusedFiles = job.files.Subtract(job.copied)
+		}
+	}
+	if failure.isPersistent() {
+		// The delay outlasts an attempt at each of the other failing peers, so that a further peer gets its turn.
+		attemptTime := duration + max(0, time.Until(slot.retryTime))
+		doubleCount := min(max(0, failure.refusalCount-transientRefusalCount), maxDestinationRetryDoubles)
+		failure.retryTime = time.Now().Add(time.Duration(max(1, len(state.failedDestinations)))*attemptTime + destinationRetryDelay<<doubleCount)
+	}
+	state.failedDestinations[peerID] = failure
+}
+
+// findDestinationError returns the last error of one of the peers that are not destinations now, or nil.
+func (s *volumeState) findDestinationError() error {
+	for _, peerID := range slices.Sorted(maps.Keys(s.failedDestinations)) {
+		if s.isFailedDestination(peerID) {
+			return s.failedDestinations[peerID].lastErr
+		}
+	}
+	return nil
+}
+
+// delivery is a running transfer other than a repair.
+type delivery struct {
+	destinationID uint64
+	startTime     time.Time
+	// isOverdue is set after maxDeliveryTime. The delivery then no longer occupies work.transfer.
+	isOverdue bool
+}
+
+// getOverdueDestination returns the destination of the volume's overdue delivery, or 0.
+func (s *volumeState) getOverdueDestination() uint64 {
+	if s.work == nil || s.work.delivery == nil || !s.work.delivery.isOverdue {
+		return 0
+	}
+	return s.work.delivery.destinationID
+}
+
+// areOwedCopiesOverdue reports whether the volume's owed copies no longer postpone a repair.
+func (s *volumeState) areOwedCopiesOverdue() bool {
+	return s.getOverdueDestination() != 0 || s.work != nil && s.work.isUrgentOverdue
+}
+
+// hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation, other than excludedID.
+// The planner must be locked.
+func (m *maintenance) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
+	repairBytes := estimateBytes(state.volume, state.work.belowFloor)
+	return m.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(m.peerList, func(peer *peerState) bool {
+		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) &&
+			m.planner.HasCapacity(peer.Index, repairBytes)
+	})
+}
+
+// canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after
+// maxAbandonmentCount failures, so that the volume's next transfer ends even if every peer is slow.
+func (m *maintenance) canAbandonDestination(state *volumeState, job *copyJob) bool {
+	failureCount := 0
+	for _, failure := range state.failedDestinations {
+		if failure.isPersistent() {
+			failureCount += failure.failureCount
+		}
+	}
+	return failureCount < maxAbandonmentCount && m.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
+}
+
+// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies
+// that files below floor have awaited for that long.
+func (m *maintenance) noteOverdueDelivery(state *volumeState) {
+	work := state.work
+	if owed := m.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty() {
+		work.urgentTime = time.Time{}
+	} else if work.urgentTime.IsZero() {
+		work.urgentTime = time.Now()
+	}
+	if isOverdue := !work.urgentTime.IsZero() && time.Since(work.urgentTime) >= maxDeliveryTime; isOverdue != work.isUrgentOverdue {
+		work.isUrgentOverdue = isOverdue
+		m.dirty[state] = struct{}{}
+	}
+	if running := work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
+		running.isOverdue, work.transfer.cancel = true, nil
+		m.dirty[state] = struct{}{}
+	}
+}
+
+// startTransfer runs a task that writes job. A volume has one transfer at a time, apart from a repair beside an overdue
+// delivery. Cleanup fences a staged holder unless a transfer may be writing to it. The task's failures delay only slot,
+// and not the volume's repair.
+func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *volumeState, slot *taskSlot, job *copyJob,
+	task func(context.Context) error, finish func(error),
+) bool {
+	work, start := m.getWork(state), time.Now()
+	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
+		return false
+	}
+	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty()
+	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
+	isStarted := !m.mayBeDropped(state, job) && m.startTask(ctx, kind, slot, task, func(err error) {
+		if !started.isOverdue {
+			work.transfer.cancel = nil
+		}
+		if work.delivery == started {
+			work.delivery = nil
+		}
+		if m.finishTransfer(state, slot, job, time.Since(start), err); finish != nil {
+			finish(err)
+		}
+	})
+	if isStarted {
+		if work.transfer.cancel = slot.cancel; kind != taskRepair {
+			work.delivery = started
+		}
+	}
+	return isStarted
+}
+
+// mayBeDropped reports whether the running cleanup may be dropping a job's destination, which has no copies on record.
+func (m *maintenance) mayBeDropped(state *volumeState, job *copyJob) bool {
+	holder := state.volume.FindPeer(job.destination.PeerID)
+	return holder != nil && state.work.cleanup.isRunning() && holder.Missing == state.volume.Live
+}
+
+// planTransfer returns a job without sources for the files that listUseful returns for its destination's churn group, or
+// nil if no peer can take any. It prefers one of holders to a new holder.
+func (m *maintenance) planTransfer(state *volumeState, holders []remainingHolder, listUseful func(group int32) seqset.Set) *copyJob {
+	volume := state.volume
+	job := &copyJob{volumeID: volume.ID}
+	var indexes []policy.PeerIndex
+	for _, holder := range holders {
+		indexes = append(indexes, holder.peer.Index)
+		files := listUseful(holder.group).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(state.listArrivingFiles(holder.Holder))
+		if holder.peer.IsOnline() && holder.peer.Accepting && !state.isFailedDestination(holder.PeerID) && files.Count() > job.files.Count() {
+			job.files, job.destination = files, *holder.Holder
+		}
+	}
+	if !job.files.IsEmpty() {
+		return job
+	}
+	m.plan(func(table *roster.Table) {
+		listFiles := func(index policy.PeerIndex) seqset.Set { return listUseful(table.Population.GetFactors(index).Group) }
+		index, isFound := m.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
+			peerID := table.Peers[index].ID
+			hasReleased := m.releases[peerID] != nil && time.Since(m.releases[peerID].dropTime) < releaseRetention
+			return !hasReleased && volume.FindPeer(peerID) == nil && !state.isFailedDestination(peerID) && !listFiles(index).IsEmpty()
+		})
+		if isFound {
+			job.files, job.destination = listFiles(index), catalog.Holder{PeerID: table.Peers[index].ID, State: catalog.HolderStaged}
+		}
+	})
+	if job.files.IsEmpty() {
+		return nil
+	}
+	return job
+}
+
+// planAdditionalCopies is planTransfer for one more copy of each of files, in any churn group.
+func (m *maintenance) planAdditionalCopies(state *volumeState, files seqset.Set) *copyJob {
+	holders := m.listRemainingHolders(state.volume, false)
+	receivable := m.listFilesWithFreeSlot(state.volume)
+	for _, holder := range holders {
+		receivable = receivable.Union(m.listReceivableFiles(state.volume, holder.Holder))
+	}
+	if files = files.Intersect(receivable); files.IsEmpty() {
+		return nil
+	}
+	return m.planTransfer(state, holders, func(int32) seqset.Set { return files })
+}

@@ -1,0 +1,129 @@
+package shardleader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// beginDrop commits the drop of a holder that is empty, or whose release has verified the other holders. The decision
+// was made on volume, and holds only while nothing but deletes has changed it, so that two holders cannot each rely on the other.
+func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	key := makeHolderKey(volume, holder)
+	errUploading := fmt.Errorf("an upload may be writing to volume %016x", volume.ID)
+	if !l.closeIdleVolume(volume) {
+		return errUploading
+	}
+	if !holder.Missing.IsEmpty() {
+		// The decision does not cover copies that are not on record.
+		if err := l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}); err != nil {
+			return err
+		}
+	}
+	if _, err := l.guardRetainedUploads(ctx, key); err != nil {
+		return err
+	}
+	verdict, err := l.guardRemoval(ctx, key, volume.Live)
+	current := l.getVolume(volume.ID)
+	switch {
+	case err != nil:
+		return err
+	case !verdict.needed.IsEmpty():
+		return newNeededBytesError(key, verdict.needed)
+	case !hasOnlyDeletes(volume, current):
+		return link.Errorf(link.CodeConflict, "volume %016x changed while the drop of placement %d was checked", volume.ID, holder.Placement)
+	case !l.closeIdleVolume(current):
+		return errUploading
+	}
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { entry.releaseTime = time.Now() })
+	return l.changeHolder(ctx, current, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+}
+
+// hasOnlyDeletes reports whether current has no new file, and the same holders and copies of its files as previous.
+func hasOnlyDeletes(previous, current *catalog.Volume) bool {
+	newFiles := current.Live.Subtract(previous.Live).Union(current.Pending.Subtract(previous.Pending))
+	return newFiles.IsEmpty() && slices.EqualFunc(previous.Holders, current.Holders, func(before, after catalog.Holder) bool {
+		return before.Placement == after.Placement && before.State == after.State && before.Dropping == after.Dropping &&
+			before.Missing.Intersect(current.Live) == after.Missing && before.Corrupt.Intersect(current.Live) == after.Corrupt
+	})
+}
+
+// finishDrop orders a drop, or revokes it if its conditions may no longer hold.
+func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	key := makeHolderKey(volume, holder)
+	if isStale, err := l.isReleaseStale(ctx, volume, holder); err != nil {
+		return err
+	} else if isStale {
+		return l.revokeDrop(ctx, volume, holder)
+	}
+	absentUploads, err := l.guardRetainedUploads(ctx, key)
+	if err != nil {
+		return cmp.Or(l.revokeDrop(ctx, volume, holder), err)
+	}
+	verdict, err := l.guardRemoval(ctx, key, volume.Live)
+	if err != nil {
+		return err
+	}
+	if !verdict.needed.IsEmpty() {
+		return l.revokeDrop(ctx, volume, holder)
+	}
+	// The peer refuses the drop if it has bytes that the guard has not covered, or a copy from a late append.
+	unrecorded := verdict.listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
+	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded)).Union(absentUploads)
+	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
+	_, err = wire.DropVolume.Call(orderContext, l.Network.Route(holder.PeerID), request)
+	l.maintenance.evidence.noteOrderResult(key, err)
+	if code := link.GetCode(err); code == link.CodeConflict || code == link.CodeFenced {
+		return l.revokeDrop(ctx, volume, holder)
+	}
+	if err != nil {
+		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
+	}
+	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
+}
+
+// isReleaseStale reports whether a dropping holder still has copies, and the release's decision cannot be used for an
+// order. A decision permits one order, so a repeated one is decided again, if the peer still asks for it.
+func (l *Leader) isReleaseStale(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (bool, error) {
+	key, recorded := makeHolderKey(volume, holder), listDroppedFiles(volume, holder)
+	var releaseTime time.Time
+	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { releaseTime, entry.releaseTime = entry.releaseTime, time.Time{} })
+	if recorded.IsEmpty() || time.Since(releaseTime) <= evidenceLifetime || !l.HasCatalogVersion(wire.CatalogVersion3) {
+		return false, nil
+	}
+	intact, damaged, err := l.listStoredFiles(ctx, key)
+	return !recorded.Intersect(intact.Union(damaged)).IsEmpty(), err
+}
+
+// listDroppedFiles returns the copies that were on record for a holder at the start of its drop.
+func listDroppedFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
+	return volume.Live.Subtract(holder.Missing)
+}
+
+// revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed order.
+func (l *Leader) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	change := catalogpb.ChangeHolder_CHANGE_REVOKE_DROP
+	if !l.HasCatalogVersion(wire.CatalogVersion3) {
+		if change = catalogpb.ChangeHolder_CHANGE_CANCEL_DROP; holder.Missing != volume.Live {
+			return newNeededBytesError(makeHolderKey(volume, holder), listDroppedFiles(volume, holder))
+		}
+	}
+	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	request := &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement + 1}
+	if _, err := wire.Activate.Call(orderContext, l.Network.Route(holder.PeerID), request); err != nil {
+		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
+	}
+	// The new placement number causes an inventory.
+	return l.changeHolder(ctx, volume, holder.Placement, change)
+}

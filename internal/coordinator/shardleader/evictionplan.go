@@ -1,0 +1,186 @@
+package shardleader
+
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// evictionKey names a holder that loses slots, and the holder whose copies are read back first. remainingPeerID is 0
+// for empty slots of files that have no readable copy.
+type evictionKey struct{ peerID, remainingPeerID uint64 }
+
+// evictionPlan holds the files of each eviction.
+type evictionPlan map[evictionKey]seqset.Set
+
+// fileSlot is one holder's slot of one file.
+type fileSlot struct {
+	peer *roster.Peer
+	// isReadable is a copy that may justify the eviction of another.
+	hasCopy, isReadable, isEvictable bool
+	// isSuspect is set if the peer is too slow, or fails audits, the upload or a read of the file. isCorrupt is such a failure on record.
+	isSuspect, isCorrupt bool
+	// isVerified is set once the job has read the copy back.
+	isVerified bool
+	// isEmptyAfterRollback is set for a slot of listEmptyRestoredSlots.
+	isEmptyAfterRollback bool
+	// isUnwritten is set for a slot of listUnwrittenSlots, unless the job frees a slot for a repair.
+	isUnwritten bool
+	// isUnmarkable is set for a peer of listUnmarkablePeers that accepts no writes, so that its copy cannot confirm an upload.
+	isUnmarkable bool
+}
+
+// getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
+func (s fileSlot) getValue() (value int) {
+	if s.hasCopy {
+		value += 2
+	}
+	if !s.isSuspect && !s.peer.Releasing {
+		value++
+	}
+	return value
+}
+
+func compareSlotValues(left, right fileSlot) int { return left.getValue() - right.getValue() }
+
+// planEvictions decides once for each set of files that have the same slots and copies.
+func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, excess seqset.Set) evictionPlan {
+	plan := evictionPlan{}
+	for !excess.IsEmpty() {
+		files, slots := j.describeFirstFile(table, volume, excess)
+		evicted, remainingPeerID := j.selectEvictedSlots(table, slots)
+		for _, slot := range evicted {
+			key := evictionKey{slot.peer.ID, remainingPeerID}
+			plan[key] = plan[key].Union(files)
+		}
+		excess = excess.Subtract(files)
+	}
+	return plan
+}
+
+// describeFirstFile returns the slots of the first of files, and those of files that have equal slots.
+func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
+	generation := files.GetMinimum()
+	// splitBy reports whether set has the generation, and keeps the files for which the answer is the same.
+	splitBy := func(set seqset.Set) (isMember bool) {
+		files, isMember = selectEqualMembership(files, set, generation)
+		return isMember
+	}
+	splitBy(volume.Live)
+	var slots []fileSlot
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		if !splitBy(volume.ListSlots(holder)) {
+			continue
+		}
+		peer := table.Find(holder.PeerID)
+		isUsable, isDamaged := holder.IsWritable() && peer.IsOnline(), splitBy(j.unreadable[peer.ID].Union(holder.Corrupt))
+		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
+		slots = append(slots, fileSlot{
+			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
+			isCorrupt:   splitBy(holder.Corrupt),
+			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
+			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
+			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
+
+			isEmptyAfterRollback: splitBy(j.listEmptyRestoredSlots(volume, holder)),
+			isUnwritten:          !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder)),
+			isUnmarkable:         !peer.Accepting && slices.Contains(j.unmarkablePeerIDs, peer.ID),
+		})
+	}
+	return files, slots
+}
+
+// selectEvictedSlots returns the slots that one file loses, and the remaining holder whose copy justifies that.
+func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot) (evicted []fileSlot, remainingPeerID uint64) {
+	listReadable := func() []fileSlot { return filterSlots(slots, func(slot fileSlot) bool { return slot.isReadable }) }
+	for len(slots) > j.slotCount {
+		candidates := filterSlots(slots, func(slot fileSlot) bool { return j.canEvict(table, slots, slot) })
+		if len(candidates) == 0 && j.isForUpload {
+			return nil, 0
+		}
+		if len(candidates) == 0 {
+			break
+		}
+		worst := selectWorstSlot(table, slots, candidates)
+		evicted, slots = append(evicted, worst), filterSlots(slots, func(slot fileSlot) bool { return slot != worst })
+	}
+	// The holder that rejoined last is preferred, so that it replaces another only with copies that it has.
+	if readable := listReadable(); len(readable) > 0 {
+		slices.Reverse(readable)
+		remainingPeerID = slices.MaxFunc(readable, compareSlotValues).peer.ID
+	}
+	return evicted, remainingPeerID
+}
+
+func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot) bool {
+	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
+	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted && !slot.isCorrupt ||
+		slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
+		return false
+	}
+	if !j.isForUpload {
+		return !slot.isReadable || len(filterSlots(slots, j.isSlotConfirmed)) > j.slotCount
+	}
+	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
+	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slots, others))
+}
+
+// isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
+// It is also false for a slot that is known to be empty.
+func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
+	return !slot.isEmptyAfterRollback && !slot.isUnwritten && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
+}
+
+// canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
+// If readable copies in three groups remain, the upload needs an eviction only for an excess, or if too few of them can be marked.
+// Otherwise three groups must not fit in the copy limit, and the eviction must bring them closer.
+func (j *trimJob) canReplaceCopy(table *roster.Table, slots, others []fileSlot) bool {
+	// A holder that failed the upload but returned its copy has not lost its group.
+	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
+	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
+	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
+		canConfirm := func(slot fileSlot) bool { return isIntact(slot) && !slot.isUnmarkable }
+		hasExcess := len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
+		return hasExcess || countSlotGroups(table, slots, canConfirm) < wire.AcknowledgementGroups
+	}
+	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
+	return groupCount+freeCount < wire.AcknowledgementGroups && countSlotGroups(table, others, isWorking) == groupCount
+}
+
+// isUploadTarget reports whether the upload can verify or write a copy in slot.
+func (j *trimJob) isUploadTarget(slot fileSlot) bool {
+	return slot.isEvictable && !slot.peer.Distrusted && !slices.Contains(j.failedPeerIDs, slot.peer.ID)
+}
+
+// countSlotGroups counts the churn groups of the included slots, up to the number that an acknowledgement needs.
+func countSlotGroups(table *roster.Table, slots []fileSlot, isIncluded func(fileSlot) bool) int {
+	var factors []policy.Factors
+	for _, slot := range filterSlots(slots, isIncluded) {
+		factors = append(factors, table.Population.GetFactors(slot.peer.Index))
+	}
+	return min(countSpread(factors).groups, wire.AcknowledgementGroups)
+}
+
+// selectWorstSlot asks the policy to choose among the candidates of the lowest value.
+func selectWorstSlot(table *roster.Table, slots, candidates []fileSlot) fileSlot {
+	value := slices.MinFunc(candidates, compareSlotValues).getValue()
+	listIndexes := func(slots []fileSlot, isIncluded func(fileSlot) bool) (indexes []policy.PeerIndex) {
+		for _, slot := range filterSlots(slots, isIncluded) {
+			indexes = append(indexes, slot.peer.Index)
+		}
+		return indexes
+	}
+	index := table.Population.SelectSurplusHolder(
+		listIndexes(slots, func(slot fileSlot) bool { return slot.getValue() >= value && slot.peer.Index >= 0 }),
+		listIndexes(candidates, func(slot fileSlot) bool { return slot.getValue() == value }))
+	return candidates[slices.IndexFunc(candidates, func(slot fileSlot) bool { return slot.peer.Index == index })]
+}
+
+func filterSlots(slots []fileSlot, isIncluded func(fileSlot) bool) []fileSlot {
+	return slices.DeleteFunc(slices.Clone(slots), func(slot fileSlot) bool { return !isIncluded(slot) })
+}

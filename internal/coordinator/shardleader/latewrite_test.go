@@ -1,0 +1,80 @@
+package shardleader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+// checkLateWrites leaves three holders with unused slots, and lets setHook choose when their writes arrive. It returns an
+// error if one of those copies is removed. Unless expectsWrite is set, the holders may refuse every write.
+func (s *simulation) checkLateWrites(expectsWrite bool, setHook func(storeFile func(*mockPeer))) error {
+	time.Sleep(time.Minute) // The inventories of the term's start end. The clock is virtual.
+	file := s.uploadPastFullHolders()
+	var latePeerIDs []uint64
+	s.withLock(func() {
+		setHook(func(peer *mockPeer) {
+			holder := s.group.shard.GetVolume(file.volumeID).FindPeer(peer.id)
+			if holder != nil && peer.isFull && !peer.hasFile(file) && s.addCopy(peer, file.volumeID, holder.Placement, file.generation) {
+				latePeerIDs = append(latePeerIDs, peer.id)
+			}
+		})
+	})
+	time.Sleep(policyHour)
+	copies := s.listDiskCopies(file)
+	if expectsWrite && len(latePeerIDs) == 0 || len(copies) < 3 {
+		s.t.Fatalf("peers %v wrote late, and %v have the file; expected some, and at least 3", latePeerIDs, copies)
+	}
+	if len(copies) != 3+len(latePeerIDs) {
+		return fmt.Errorf("peers %v have the file; expected 3 and the late writers %v", copies, latePeerIDs)
+	}
+	return nil
+}
+
+// A holder that resumes answers the inventory and the upload's write in either order.
+func TestLateWriteToUnusedSlotIsKept(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+		s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onInventory = storeFile }))
+	})
+}
+
+func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
+	t.Run("before the fence", func(t *testing.T) {
+		runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+			s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onFence = storeFile }))
+		})
+	})
+	t.Run("before the removal order", func(t *testing.T) {
+		runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+			orderCount := 0
+			s.require(s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
+				s.onRemove = func(peer *mockPeer) error {
+					orderCount++
+					storeFile(peer)
+					return nil
+				}
+			}))
+			s.withLock(func() {
+				if orderCount == 0 {
+					s.t.Error("no unused slot was evicted")
+				}
+			})
+		})
+	})
+}
+
+func TestLateWriteAtPeerOfEarlierReleaseIsKept(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
+		s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
+		symptom = s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
+			s.onRemove = func(peer *mockPeer) error {
+				storeFile(peer)
+				return nil
+			}
+		})
+	})
+	testutil.ExpectFailure(t, "a peer of an earlier release ignores the fence of its unused slot", symptom)
+}

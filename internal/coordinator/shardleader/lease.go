@@ -1,0 +1,188 @@
+package shardleader
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// leaseDuration outlasts a renewal interval plus an election, so that a failover leaves the caches in use.
+	leaseDuration      = 4 * time.Second
+	leaseRenewInterval = time.Second
+	// maxListedDeletes is the most deletes in one response; a gateway that is further behind drops its cache.
+	maxListedDeletes = 16384
+)
+
+type lease struct {
+	expiry time.Time
+	// revocationCount is the number of revocations that the gateway has confirmed.
+	revocationCount uint64
+}
+
+// leaseTable records which gateways may be serving this shard's files, or names, from their caches. A revocation is
+// a file's delete, or a coming change to a name.
+type leaseTable struct {
+	// wait is how long the leader assumes that a lease lasts; the margin covers clock rates that differ.
+	wait time.Duration
+	// inheritedExpiry is when the leases of earlier leaders have all ended.
+	inheritedExpiry time.Time
+
+	mutex  sync.Mutex
+	leases map[uint64]lease
+	// confirmed and revoked are closed and replaced at each confirmation and each revocation.
+	confirmed, revoked chan struct{}
+}
+
+func newLeaseTable(duration time.Duration) *leaseTable {
+	wait := duration + duration/10
+	return &leaseTable{
+		wait: wait, inheritedExpiry: time.Now().Add(wait), leases: map[uint64]lease{},
+		confirmed: make(chan struct{}), revoked: make(chan struct{}),
+	}
+}
+
+func broadcast(channel *chan struct{}) {
+	close(*channel)
+	*channel = make(chan struct{})
+}
+
+// confirm records a gateway's progress, and returns a channel that the next revocation closes.
+func (t *leaseTable) confirm(gatewayID, revocationCount uint64) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := t.leases[gatewayID]; revocationCount > current.revocationCount {
+		t.leases[gatewayID] = lease{current.expiry, revocationCount}
+		broadcast(&t.confirmed)
+	}
+	return t.revoked
+}
+
+// waitForRevocation is the long poll of a gateway that has every revocation so far. revoked is from confirm.
+func waitForRevocation(ctx context.Context, revoked <-chan struct{}, renewInterval time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-revoked:
+	case <-time.After(renewInterval):
+	}
+}
+
+func (t *leaseTable) renew(gatewayID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.leases[gatewayID] = lease{now.Add(t.wait), t.leases[gatewayID].revocationCount}
+	maps.DeleteFunc(t.leases, func(_ uint64, other lease) bool { return now.After(other.expiry) })
+}
+
+// waitForGateways returns once no gateway can serve from its cache what the first revocationCount revocations name.
+// A lease that is granted after this call comes with those revocations, so only the current expiry times matter.
+func (t *leaseTable) waitForGateways(ctx context.Context, revocationCount uint64) error {
+	t.mutex.Lock()
+	broadcast(&t.revoked)
+	leases := maps.Clone(t.leases)
+	t.mutex.Unlock()
+	for {
+		deadline := t.inheritedExpiry
+		t.mutex.Lock()
+		for gatewayID, earlier := range leases {
+			if t.leases[gatewayID].revocationCount < revocationCount && earlier.expiry.After(deadline) {
+				deadline = earlier.expiry
+			}
+		}
+		confirmed := t.confirmed
+		t.mutex.Unlock()
+		if !time.Now().Before(deadline) {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-confirmed:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
+
+// removeReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
+func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	if len(request.Reference) == 0 && request.Expected == nil {
+		return nil, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
+	}
+	if err := l.checkDeadline(request.Deadline); err != nil {
+		return nil, err
+	}
+	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
+		RemoveReference: &catalogpb.RemoveReference{
+			FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey, OperationMs: request.OperationMs,
+		},
+	}})
+	return &wire.DeleteFileResponse{Found: result.Changed, IsRepeated: result.Name.GetIsRepeated()}, err
+}
+
+// DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
+func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	if request.PrecedesHashDelete {
+		l.hashDeletes.Store(string(request.Reference), true)
+		defer l.hashDeletes.Delete(string(request.Reference))
+	}
+	wrongShardCopies, err := l.listWrongShardCopies(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := l.removeReference(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(wrongShardCopies) > 0 && response.Found && !response.IsRepeated {
+		l.removeWrongShardCopies(ctx, wrongShardCopies)
+	}
+	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
+	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
+		err = l.leases.waitForGateways(ctx, deleteCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, l.describeUnrecordedCopies(ctx, request, response)
+}
+
+// WatchDeletes passes deletes to a gateway and renews its lease.
+func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+	if err := l.history.checkWatchPosition(ctx, request); err != nil {
+		return nil, err
+	}
+	meta := l.Shard.GetMeta()
+	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
+	if isCursorValid {
+		deleted := l.leases.confirm(request.GatewayId, request.DeleteCount)
+		if !request.Immediate && request.DeleteCount == l.Shard.GetMeta().DeleteCount {
+			waitForRevocation(ctx, deleted, leaseRenewInterval)
+		}
+	}
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	// The lease is recorded before the count is read, so each delete is in this response or waits for this lease.
+	l.leases.renew(request.GatewayId)
+	response := &wire.WatchDeletesResponse{
+		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
+		HistoryPosition: l.history.encodePosition(), TombstoneVersion: l.getTombstoneVersion(),
+	}
+	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
+		return response, nil
+	}
+	return response, l.Group.View(func(reader pebble.Reader) error {
+		files, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
+		response.Files, response.DropAll = files, !isComplete
+		return err
+	})
+}

@@ -1,0 +1,292 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const testBucket = "bucket"
+
+// nameCluster connects gateways' name stores to a leader, with random delays in the network and in Raft.
+type nameCluster struct {
+	*simulation
+	mux        *link.Mux
+	stopTerm   func()
+	goroutines sync.WaitGroup
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// maxDelay is the longest delay of a message or a commit. Most are far shorter.
+	maxDelay time.Duration
+}
+
+func startNameCluster(s *simulation, seed uint64, maxDelay time.Duration) *nameCluster {
+	s.stopLeader()
+	c := &nameCluster{simulation: s, mux: link.NewMux(), random: rand.New(rand.NewPCG(seed, 0)), maxDelay: maxDelay, stopTerm: func() {}}
+	handleOnLatestLeader(c, wire.GetNames, (*Leader).GetNames)
+	handleOnLatestLeader(c, wire.WatchNames, (*Leader).WatchNames)
+	c.startTerm()
+	s.stopLeader = func() { c.stopTerm(); c.goroutines.Wait() }
+	_, err := s.leader.Load().ApplyName(s.t.Context(), &wire.ApplyNameRequest{Command: &wire.NameCommand{Command: &wire.NameCommand_SetBucket{
+		SetBucket: &wire.SetBucket{Bucket: testBucket, Record: &wire.BucketRecord{State: wire.BucketRecord_STATE_ACTIVE, Version: 1}},
+	}}})
+	s.require(err)
+	return c
+}
+
+func handleOnLatestLeader[Request, Response any](c *nameCluster, method link.Method[Request, Response],
+	handler func(*Leader, context.Context, *Request) (*Response, error),
+) {
+	method.Handle(c.mux, func(ctx context.Context, request *Request) (*Response, error) {
+		return handler(c.leader.Load(), ctx, request)
+	})
+}
+
+func (c *nameCluster) startTerm() {
+	c.stopTerm()
+	leader := New(Config{
+		Group: delayedGroup{c.group, c}, Shard: c.group.shard, Roster: c.roster, Network: c.mockNetwork, Settings: c.settings,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	c.leader.Store(leader)
+	var ctx context.Context
+	ctx, c.stopTerm = context.WithCancel(c.t.Context())
+	c.goroutines.Go(func() { leader.Run(ctx) })
+}
+
+func (c *nameCluster) sleepRandomly(ctx context.Context) {
+	c.mutex.Lock()
+	delay := time.Duration(math.Pow(c.random.Float64(), 12)*float64(c.maxDelay)) + time.Duration(1+c.random.IntN(1e6))
+	c.mutex.Unlock()
+	syncutil.Sleep(ctx, delay)
+}
+
+type delayedGroup struct {
+	*memoryGroup
+	cluster *nameCluster
+}
+
+func (g delayedGroup) Propose(ctx context.Context, command []byte) (any, error) {
+	g.cluster.sleepRandomly(ctx)
+	defer g.cluster.sleepRandomly(ctx)
+	return g.memoryGroup.Propose(ctx, command)
+}
+
+func (g delayedGroup) ConfirmLeadership(ctx context.Context) error {
+	g.cluster.sleepRandomly(ctx)
+	return g.memoryGroup.ConfirmLeadership(ctx)
+}
+
+// changeObject gives key an object with entityTag, or deletes it if that is empty.
+func (c *nameCluster) changeObject(key, entityTag string) error {
+	change := &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: testBucket, Key: key, OperationId: wire.NewReference(0, time.Now())}
+	if entityTag != "" {
+		change.Kind, change.Object = wire.ChangeName_KIND_PUT, &wire.ObjectRecord{Reference: change.OperationId, EntityTag: entityTag}
+	}
+	if entityTag != "" { // As a gateway does, try a batch first.
+		write := &wire.ShardWrite{Write: &wire.ShardWrite_ChangeName{ChangeName: change}}
+		response, err := c.leader.Load().WriteBatch(c.t.Context(), &wire.WriteBatchRequest{Writes: []*wire.ShardWrite{write}})
+		if err != nil {
+			return err
+		}
+		if result := response.Results[0]; result.ChangeName != nil || result.Status != nil {
+			return result.Status.DecodeError()
+		}
+	}
+	_, err := c.leader.Load().ApplyName(c.t.Context(), &wire.ApplyNameRequest{Command: &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}}})
+	return err
+}
+
+// nameGateway is a name store and its view of the cluster.
+type nameGateway struct {
+	gateway.Cluster
+	store         *names.Store
+	cluster       *nameCluster
+	isPartitioned atomic.Bool
+}
+
+func (c *nameCluster) startGateway() *nameGateway {
+	g := &nameGateway{cluster: c}
+	g.store = names.New(names.Config{Cluster: g, CacheBytes: 1 << 20})
+	c.t.Cleanup(g.store.Close)
+	return g
+}
+
+func (g *nameGateway) WaitForDirectory(context.Context) (*wire.Directory, error) {
+	return &wire.Directory{Settings: g.cluster.settings}, nil
+}
+
+func (g *nameGateway) GetLeader(uint32) link.Caller {
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if g.cluster.sleepRandomly(ctx); g.isPartitioned.Load() {
+			return link.Response{}, errors.New("the gateway is partitioned")
+		}
+		defer g.cluster.sleepRandomly(ctx)
+		return g.cluster.mux.Call(ctx, request)
+	})
+}
+
+// readEntityTag returns "" for an absent key. Only a cache hit takes no fake time.
+func (g *nameGateway) readEntityTag(key string) (entityTag string, isHit bool, err error) {
+	startTime := time.Now()
+	object, err := g.store.Stat(g.cluster.t.Context(), names.Name{Bucket: testBucket, Key: key})
+	if errors.Is(err, names.ErrNoObject) {
+		err = nil
+	}
+	return object.GetEntityTag(), time.Since(startTime) == 0, err
+}
+
+func (g *nameGateway) fillCache(key string) {
+	for range 100 {
+		if _, isHit, _ := g.readEntityTag(key); isHit {
+			return
+		}
+	}
+	g.cluster.t.Fatalf("%s is not cached after 100 reads", key)
+}
+
+// registerModel has the written value as a write's input, and the value that was read as a read's output.
+var registerModel = porcupine.Model{
+	Init: func() any { return "" },
+	Step: func(state, input, output any) (bool, any) {
+		if input != nil {
+			return true, input
+		}
+		return output == state, state
+	},
+}
+
+func TestCachedNamesAreLinearizable(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) { checkNameHistory(s, seed) })
+		})
+	}
+}
+
+// checkNameHistory reads one key through three gateways while it changes, leaders change and gateways are partitioned.
+func checkNameHistory(s *simulation, seed uint64) {
+	const duration = 2 * time.Minute
+	c, startTime := startNameCluster(s, seed, 300*time.Millisecond), time.Now()
+	var workers sync.WaitGroup
+	var history []porcupine.Operation
+	var hitCount atomic.Int64
+	streamCount := uint64(0)
+	repeat := func(meanInterval time.Duration, run func(*rand.Rand) *porcupine.Operation) {
+		streamCount++
+		random := rand.New(rand.NewPCG(seed, streamCount))
+		workers.Go(func() {
+			for time.Since(startTime) < duration {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
+				callTime := int64(time.Since(startTime))
+				if operation := run(random); operation != nil {
+					operation.Call, operation.Return = callTime, int64(time.Since(startTime))
+					c.mutex.Lock()
+					history = append(history, *operation)
+					c.mutex.Unlock()
+				}
+			}
+		})
+	}
+	for range 3 {
+		g := c.startGateway()
+		repeat(30*time.Millisecond, func(*rand.Rand) *porcupine.Operation {
+			entityTag, isHit, err := g.readEntityTag("key")
+			if err != nil {
+				return nil
+			}
+			if isHit {
+				hitCount.Add(1)
+			}
+			return &porcupine.Operation{Output: entityTag}
+		})
+		repeat(8*time.Second, func(random *rand.Rand) *porcupine.Operation {
+			g.isPartitioned.Store(true)
+			time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+			g.isPartitioned.Store(false)
+			return nil
+		})
+		repeat(1500*time.Millisecond, func(random *rand.Rand) *porcupine.Operation {
+			entityTag := []string{"", fmt.Sprint(random.Uint64())}[min(random.IntN(3), 1)]
+			// This group applies no command that returns an error.
+			if c.changeObject("key", entityTag) != nil {
+				return nil
+			}
+			return &porcupine.Operation{Input: entityTag}
+		})
+	}
+	repeat(5*time.Second, func(*rand.Rand) *porcupine.Operation { c.startTerm(); return nil })
+	workers.Wait()
+	if hitCount.Load() < int64(len(history)/4) {
+		s.t.Errorf("%d of %d operations were cache hits; expected a quarter", hitCount.Load(), len(history))
+	}
+	if !porcupine.CheckOperations(registerModel, history) {
+		s.t.Errorf("the history of %d operations is not linearizable", len(history))
+	}
+}
+
+func TestOnlyOverwritesWaitForNameLeases(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		g := c.startGateway()
+		expectChange := func(key, situation string, expectsWait bool) {
+			startTime := time.Now()
+			s.require(c.changeObject(key, situation))
+			if elapsed := time.Since(startTime); (elapsed > nameRenewInterval/10) != expectsWait || elapsed > nameLeaseDuration*5/4 {
+				t.Errorf("%s took %v of fake time; expected a wait for a lease to be %v", situation, elapsed, expectsWait)
+			}
+		}
+		expectChange("key", "a creation by a new leader", false)
+		expectChange("key", "an overwrite by a new leader", true)
+		g.fillCache("key")
+		expectChange("key", "an overwrite with a responsive gateway", false)
+		g.fillCache("key")
+		g.isPartitioned.Store(true)
+		time.Sleep(nameRenewInterval)
+		expectChange("other", "a creation with a partitioned gateway", false)
+		expectChange("key", "an overwrite with a partitioned gateway", true)
+		// The revocation of key leaves the leader's list before the gateway returns.
+		for range maxListedNames {
+			expectChange("other", "an overwrite after the lease has ended", false)
+		}
+		g.isPartitioned.Store(false)
+		g.fillCache("other")
+		if entityTag, _, err := g.readEntityTag("key"); entityTag != "an overwrite with a partitioned gateway" {
+			t.Errorf("the gateway returned %q, %v; expected the latest object", entityTag, err)
+		}
+	})
+}
+
+// Two changes find a key absent, and the second replaces the first one's object without a revocation of its own.
+func TestNameIsUncacheableDuringConcurrentCreations(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		leases, keys := c.leader.Load().names, [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, testBucket, "key")}
+		before := leases.getCursor(keys)
+		_, finishSlowChange := leases.beginChange(string(keys[0]))
+		s.require(c.changeObject("key", "first"))
+		if cursor := leases.getCursor(keys); cursor != nil {
+			t.Errorf("the cursor is %v during a change; expected none", cursor)
+		}
+		finishSlowChange()
+		if revoked := leases.listRevocations(before).Names; len(revoked) != 1 || revoked[0].Key != "key" {
+			t.Errorf("a read that began before both changes is followed by the revocations %v; expected key", revoked)
+		}
+	})
+}

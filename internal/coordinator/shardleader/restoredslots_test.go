@@ -1,0 +1,173 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// moveFileAfterBackup returns a file that moved from formerIDs to holderIDs, and the shard's state before that.
+func (s *simulation) moveFileAfterBackup() (file *simulatedFile, backup []byte, formerIDs, holderIDs []uint64) {
+	file = s.uploadFiles(1, volumeFileSize)[0]
+	formerIDs = s.listDiskCopies(file)
+	s.stopLeader()
+	backup = slices.Clone(s.group.batch.Repr())
+	s.startLeader()
+	s.moveAllCopies(file)
+	s.setLeaving(false, formerIDs...)
+	if holderIDs = s.listDiskCopies(file); len(formerIDs) != 3 || len(holderIDs) != 3 {
+		s.t.Fatalf("the file moved from %v to %v; expected 3 peers each", formerIDs, holderIDs)
+	}
+	return file, backup, formerIDs, holderIDs
+}
+
+// rollBackShard replaces the shard's state with backup while offlineIDs are offline, and reports the lost position.
+func (s *simulation) rollBackShard(backup []byte, offlineIDs []uint64) {
+	position := s.leader.Load().GetPosition()
+	s.stopLeader()
+	s.setOnline(false, offlineIDs...)
+	saved := s.db.NewBatch()
+	s.require(saved.SetRepr(backup))
+	s.group = &memoryGroup{shard: catalog.NewShard(), batch: s.db.NewIndexedBatch()}
+	s.require(s.group.batch.Apply(saved, nil))
+	s.require(s.group.shard.Load(s.group.batch))
+	s.configureTerm = func(_ context.Context, config *Config) {
+		config.ListGateways = func() []string { return []string{"gateway"} }
+	}
+	s.startLeader()
+	s.reportPosition("gateway", position)
+	if !s.group.shard.GetMeta().History.GetMayLackFiles() {
+		s.t.Fatal("the shard recorded no rollback")
+	}
+}
+
+// recoverCopies records the copies of holderIDs, as holdfast recover does.
+func (s *simulation) recoverCopies(file *simulatedFile, holderIDs []uint64) {
+	request := &wire.RecoverVolumeRequest{VolumeId: file.volumeID}
+	for _, peerID := range holderIDs {
+		request.Copies = append(request.Copies, &wire.PeerCopies{PeerId: peerID, Generations: []byte(seqset.Of(file.generation))})
+	}
+	_, err := s.leader.Load().RecoverVolume(s.t.Context(), request)
+	s.require(err)
+}
+
+// restoreEmptySlots returns a file whose restored holders formerIDs are inventoried without a copy, and then offline.
+// Its copies are on holderIDs, which are offline too.
+func (s *simulation) restoreEmptySlots() (file *simulatedFile, formerIDs, holderIDs []uint64) {
+	file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
+	s.rollBackShard(backup, holderIDs)
+	time.Sleep(policyHour) // The clock is virtual.
+	if recorded := s.listRecordedCopies(file); len(recorded) != 0 {
+		s.t.Fatalf("the catalog lists copies on %v; expected the inventories to show none", recorded)
+	}
+	s.setOnline(false, formerIDs...)
+	return file, formerIDs, holderIDs
+}
+
+func TestEmptyRestoredSlotsJustifyNoEviction(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file, formerIDs, holderIDs := s.restoreEmptySlots()
+		requireCopies := func(event string) {
+			time.Sleep(policyHour) // The clock is virtual.
+			if copies := s.listDiskCopies(file); !slices.Equal(copies, holderIDs) {
+				s.t.Fatalf("after %s, the peers %v have copies; expected %v", event, copies, holderIDs)
+			}
+		}
+		s.setOnline(true, holderIDs...)
+		s.recoverCopies(file, holderIDs)
+		requireCopies("the recovery")
+		s.reportPosition("gateway", s.restartUnconfirmed("gateway"))
+		requireCopies("an election")
+		s.setOnline(true, formerIDs...)
+		requireCopies("the former holders' return")
+		if leader := s.leader.Load(); !leader.listExcess(leader.getVolume(file.volumeID)).IsEmpty() {
+			s.t.Fatal("the file has more slots than the copy limit; expected the former holders to lose theirs")
+		}
+	})
+}
+
+// copyLosingNetwork stops the destination of a transfer while isActive is set, and loses the answer.
+type copyLosingNetwork struct {
+	Network
+	simulation *simulation
+	isActive   *atomic.Bool
+}
+
+func (n copyLosingNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
+	gateway, err := n.Network.RouteToGateway(peerID)
+	if err != nil {
+		return nil, err
+	}
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		response, err := gateway.Call(ctx, request)
+		transfer := &wire.CopyFilesRequest{}
+		if err == nil && proto.Unmarshal(request.Header, transfer) == nil && transfer.DestinationPeerId != 0 && n.isActive.Swap(false) {
+			n.simulation.setOnline(false, transfer.DestinationPeerId)
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d has stopped", transfer.DestinationPeerId)
+		}
+		return response, err
+	}), nil
+}
+
+func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+		var isActive atomic.Bool
+		files := s.uploadFiles(40, smallFileSize)
+		file := files[0]
+		holderIDs := s.listDiskCopies(file)
+		expiredID, repairedID := holderIDs[0], holderIDs[1]
+		s.setOnline(false, expiredID)
+		time.Sleep(4 * policyDay) // The clock is virtual.
+		s.requireReadable(3, file)
+		position := s.leader.Load().GetPosition()
+		s.stopLeader()
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network, config.ListGateways = copyLosingNetwork{config.Network, s, &isActive}, func() []string { return []string{"gateway"} }
+		}
+		s.startLeader()
+		position.ChangeCount++
+		s.reportPosition("gateway", position)
+		time.Sleep(policyHour)
+		isActive.Store(true)
+		s.loseFile(true, file, repairedID)
+		s.waitForCondition("a repair loses its answer", policyDay, func() bool { return !isActive.Load() })
+		if copies := s.listDiskCopies(file); len(copies) != 4 || !slices.Contains(copies, repairedID) {
+			s.t.Fatalf("the peers %v have copies; expected 4, including peer %d", copies, repairedID)
+		}
+		s.setOnline(true, expiredID)
+		time.Sleep(policyHour)
+		if copies := s.listDiskCopies(file); len(copies) != 3 {
+			s.t.Fatalf("after the return of peer %d, the peers %v have copies; expected the limit of 3", expiredID, copies)
+		}
+	})
+}
+
+func TestHoldersThatLeftAfterBackupBlockNoRepair(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
+		s.rollBackShard(backup, formerIDs)
+		s.loseCopies(true, holderIDs[0])
+		s.recoverCopies(file, holderIDs[1:])
+		time.Sleep(policyDay) // The clock is virtual.
+		if copies := s.listReadableCopies(file); len(copies) < 2 {
+			s.t.Fatalf("readable copies are on %v; expected at least 2", copies)
+		} else if len(copies) == 2 {
+			symptom = fmt.Errorf("only the peers %v have copies; expected a third within the limit of 4", copies)
+		}
+		time.Sleep(4 * policyDay)
+		s.requireReadable(3, file)
+	})
+	testutil.ExpectFailure(t, "holders that left after the backup keep their slots until they expire", symptom)
+}

@@ -1,0 +1,124 @@
+package shardleader
+
+import (
+	"context"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const (
+	// A failed task's slot waits minRetryDelay, doubled for each earlier failure up to maxRetryDoubles times.
+	minRetryDelay   = 250 * time.Millisecond
+	maxRetryDoubles = 7
+	// peersPerCompletion raises the limit on completions in a large cluster, where uplinks are what bounds them.
+	peersPerCompletion = 2
+)
+
+// taskKind is a class of tasks that share a concurrency limit.
+type taskKind int
+
+const (
+	taskOrder taskKind = iota
+	taskCleanup
+	taskTrim
+	taskCompletion
+	// The planner's budgets limit repair before this package's limit does.
+	taskRepair
+	taskInventory
+	taskAudit
+	taskFollowUpAudit
+	taskAbort
+	taskRelease
+	taskReleasePoll
+	taskReconstruction
+	taskKindCount
+)
+
+var (
+	taskLimits = [taskKindCount]int{
+		taskOrder: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
+		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64, taskReconstruction: 16,
+	}
+	taskNames = [taskKindCount]string{
+		"order", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll", "reconstruction",
+	}
+)
+
+// taskSlot lets one task run at a time, and delays the next one after failures.
+type taskSlot struct {
+	cancel       context.CancelFunc
+	failureCount int
+	retryTime    time.Time
+	// isReset reports that resetBackoff was called since the last task started.
+	isReset bool
+}
+
+// resetBackoff lets the next task start at once, even if the running one fails.
+func (s *taskSlot) resetBackoff() { s.retryTime, s.failureCount, s.isReset = time.Time{}, 0, true }
+
+func (s *taskSlot) isRunning() bool { return s.cancel != nil }
+
+func (s *taskSlot) isReady() bool { return !s.isRunning() && !time.Now().Before(s.retryTime) }
+
+func (m *maintenance) isAtTaskLimit(kind taskKind) bool {
+	limit := taskLimits[kind]
+	if kind == taskCompletion {
+		limit = max(limit, m.onlineCount/(peersPerCompletion*int(m.Settings.ShardCount)))
+	}
+	return m.taskCounts[kind] >= limit
+}
+
+// startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
+// maintenance goroutine.
+func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
+	if !slot.isReady() || m.isAtTaskLimit(kind) {
+		return false
+	}
+	taskContext, cancel := context.WithCancel(ctx)
+	slot.cancel, slot.isReset = cancel, false
+	m.taskCounts[kind]++
+	m.tasks.Go(func() {
+		defer cancel()
+		err := task(taskContext)
+		hasFailed := err != nil && taskContext.Err() == nil
+		if hasFailed {
+			m.Logger.Debug("maintenance task failed", "task", taskNames[kind], "error", err)
+		}
+		event := func() {
+			slot.cancel = nil
+			m.taskCounts[kind]--
+			if hasFailed && !slot.isReset {
+				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
+				// A lost quorum says nothing about the task.
+				if link.GetCode(err) != link.CodeNotLeader {
+					slot.failureCount++
+				}
+			} else {
+				slot.failureCount = 0
+			}
+			if finish != nil {
+				finish(err)
+			}
+		}
+		select {
+		case m.events <- event:
+		case <-m.stopped:
+		}
+	})
+	return true
+}
+
+// inspectState runs visit on the maintenance goroutine and waits for it.
+func (m *maintenance) inspectState(ctx context.Context, visit func()) error {
+	done := make(chan struct{})
+	select {
+	case m.events <- func() { visit(); close(done) }:
+		<-done
+		return nil
+	case <-m.stopped:
+		return link.Errorf(link.CodeNotLeader, "this replica stopped leading the shard")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,75 @@
+package shardleader
+
+// What gateways need so that they serve no deleted file while the catalog is unreachable.
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	deadCopiesPageSize = 8192
+	// pendingUploadTimeout is how long a delete lets a concurrent upload of its file finish.
+	pendingUploadTimeout      = time.Second
+	pendingUploadPollInterval = 10 * time.Millisecond
+)
+
+// ListDeadCopies returns a page of the tombstones of every dead generation that a peer may still have.
+func (l *Leader) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopiesRequest) (page *wire.ListDeadCopiesResponse, err error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		page, err = l.Shard.ListDeadCopies(reader, request.Cursor, deadCopiesPageSize)
+		return err
+	})
+	return page, err
+}
+
+// getTombstoneVersion returns the value of wire.WatchDeletesResponse.
+func (l *Leader) getTombstoneVersion() uint64 {
+	return l.history.termID + l.Shard.GetRecoveryCount() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
+}
+
+// describeUnrecordedCopies completes the response to a delete by hash with the copies that no logged delete covers:
+// those of a lost history, and those of a refused upload, which stays pending until its timeout.
+func (l *Leader) describeUnrecordedCopies(ctx context.Context, request *wire.DeleteFileRequest, response *wire.DeleteFileResponse) (err error) {
+	if len(request.Reference) > 0 {
+		return nil
+	}
+	// An upload that is pending at a repeated request follows the delete.
+	if request.Pending != nil && !response.IsRepeated {
+		if response.IsPendingDead, err = l.endPendingUpload(ctx, request.Pending); err != nil {
+			return err
+		}
+	}
+	return l.Group.View(func(reader pebble.Reader) (err error) {
+		response.DeleteBound, err = catalog.ReadDeleteBound(reader, request.FileId)
+		return err
+	})
+}
+
+// endPendingUpload aborts a generation unless it is committed soon. An upload that is still running then starts again.
+func (l *Leader) endPendingUpload(ctx context.Context, pending *wire.FileVersion) (isDead bool, err error) {
+	isPending := func() bool { return l.getVolume(pending.VolumeId).Pending.Contains(pending.Generation) }
+	for deadline := time.Now().Add(pendingUploadTimeout); isPending() && time.Now().Before(deadline); {
+		if !syncutil.Sleep(ctx, pendingUploadPollInterval) {
+			return false, ctx.Err()
+		}
+	}
+	if isPending() {
+		key := uploadKey{pending.VolumeId, pending.Generation}
+		l.hashDeletes.Store(key, true)
+		defer l.hashDeletes.Delete(key)
+		abort := &catalogpb.AbortUpload{VolumeId: pending.VolumeId, Generation: pending.Generation}
+		_, err = catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: abort}})
+	}
+	return l.getVolume(pending.VolumeId).ListDead().Contains(pending.Generation), err
+}

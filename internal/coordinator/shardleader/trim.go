@@ -1,0 +1,241 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// maxTrimSteps bounds one attempt to trim a volume that keeps changing.
+	maxTrimSteps = 64
+	// removalProbeTimeout bounds an empty removal order, which a peer answers without using its disk.
+	removalProbeTimeout = 2 * time.Second
+)
+
+// errNoSurplusCopy means that an excess stays until the volume or one of its peers changes.
+var errNoSurplusCopy = errors.New("no reachable copy can be removed")
+
+// trimJob reduces the slots of some files of a volume to slotCount.
+type trimJob struct {
+	*Leader
+	volumeID  uint64
+	files     seqset.Set
+	slotCount int
+	// isForUpload keeps the churn groups that an upload can use, and evicts nothing unless slotCount is reached.
+	isForUpload bool
+	// isForRepair evicts only the slots of distrusted peers, and damaged copies.
+	isForRepair bool
+	// failedPeerIDs failed that upload. They include unmarkablePeerIDs, the result of listUnmarkablePeers.
+	failedPeerIDs, unmarkablePeerIDs []uint64
+
+	// unresponsivePeerIDs failed an order of this job.
+	unresponsivePeerIDs []uint64
+	// verified and unreadable are the files that each peer returned to this job, and failed to return.
+	verified, unreadable map[uint64]seqset.Set
+	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
+	compared, identical, empty evictionPlan
+	// isInventoried has the peers that were inventoried since the rollback. It is nil outside a recovery.
+	isInventoried map[uint64]bool
+}
+
+// run takes each step from the current volume, so that changes during a long verification do not waste it.
+func (j *trimJob) run(ctx context.Context) error {
+	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
+	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
+	for range maxTrimSteps {
+		if err := j.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
+			return err
+		}
+		volume := j.getVolume(j.volumeID)
+		excess := volume.ListExcess(j.slotCount, volume.ListSlots).Intersect(j.files)
+		if excess.IsEmpty() {
+			return nil
+		}
+		if err := j.runStep(ctx, volume, excess); ignoreConflict(err) != nil {
+			return fmt.Errorf("reduce the copies of volume %016x to %d: %w", j.volumeID, j.slotCount, err)
+		}
+	}
+	return fmt.Errorf("volume %016x kept changing while its copies were reduced to %d", j.volumeID, j.slotCount)
+}
+
+func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess seqset.Set) error {
+	listRetainedSlots := volume.MakeRetainedSlotLister(j.unresponsivePeerIDs)
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		switch slots := volume.ListSlots(holder).Intersect(excess); {
+		case slots.IsEmpty():
+		case holder.State == catalog.HolderStaged && !j.isForRepair:
+			return j.fenceTransfer(ctx, volume, holder)
+		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
+			return j.finishRemoval(ctx, volume, holder)
+		}
+	}
+	if err := j.loadInventoriedPeers(); err != nil {
+		return err
+	}
+	var plan evictionPlan
+	j.Roster.Read(func(table *roster.Table) { plan = j.planEvictions(table, volume, excess) })
+	switch {
+	case len(plan) == 0:
+		return errNoSurplusCopy
+	case !j.HasCatalogVersion(wire.CatalogVersion2):
+		return errUpgradeNeeded
+	case !j.probeHolders(ctx, volume, plan) || !j.compareCopies(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
+		return ctx.Err()
+	}
+	return j.commitEvictions(ctx, volume, plan)
+}
+
+// loadInventoriedPeers omits the jobs of uploads and repairs, whose evictions make room for a new copy.
+func (j *trimJob) loadInventoriedPeers() error {
+	if j.isInventoried = nil; j.isForUpload || j.isForRepair || !j.Shard.GetMeta().History.GetMayLackFiles() {
+		return nil
+	}
+	return j.Group.View(func(reader pebble.Reader) (err error) {
+		j.isInventoried, err = catalog.ReadInventoriedPeers(reader)
+		return err
+	})
+}
+
+// finishRemoval sends the order that frees a holder's slots.
+func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	sendOrder := j.removeFiles
+	if holder.Dropping {
+		sendOrder = j.finishDrop
+	}
+	if j.probeRemoval(ctx, holder.PeerID) {
+		if err := sendOrder(ctx, volume, holder); !errors.Is(err, errOrderFailed) {
+			return err
+		}
+	}
+	j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, holder.PeerID)
+	return ctx.Err()
+}
+
+// probeRemoval reports whether a peer answers a removal order.
+func (j *trimJob) probeRemoval(ctx context.Context, peerID uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, removalProbeTimeout)
+	defer cancel()
+	_, err := wire.Remove.Call(ctx, j.Network.Route(peerID), &wire.RemoveRequest{VolumeId: j.volumeID})
+	return err == nil
+}
+
+// listSuspectCopies returns, by peer ID, the copies on holders that failed the upload, of the files that lose a copy in plan.
+// Such a holder may only have been unreachable from the upload's gateway. Those that failed this job too are omitted.
+func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) map[uint64]seqset.Set {
+	var evicted seqset.Set
+	for key, files := range plan {
+		evicted = evicted.Union(files.Intersect(volume.ListCopies(volume.FindPeer(key.peerID))))
+	}
+	copies := map[uint64]seqset.Set{}
+	for _, peerID := range j.failedPeerIDs {
+		holder := volume.FindPeer(peerID)
+		if holder == nil || slices.Contains(j.unresponsivePeerIDs, peerID) {
+			continue
+		}
+		if files := evicted.Intersect(volume.ListCopies(holder)).Subtract(j.unreadable[peerID]); !files.IsEmpty() {
+			copies[peerID] = files
+		}
+	}
+	return copies
+}
+
+// probeHolders reports whether all holders that lose copies or have suspect ones answer. An eviction that is not confirmed
+// costs a copy and frees no slot, and a read from an unresponsive peer has a longer timeout than a probe.
+func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
+	isProbed, previousCount := map[uint64]bool{}, len(j.unresponsivePeerIDs)
+	for key := range plan {
+		isProbed[key.peerID] = true
+	}
+	for peerID := range j.listSuspectCopies(volume, plan) {
+		isProbed[peerID] = true
+	}
+	var probes sync.WaitGroup
+	var mutex sync.Mutex
+	for peerID := range isProbed {
+		probes.Go(func() {
+			if !j.probeRemoval(ctx, peerID) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, peerID)
+			}
+		})
+	}
+	probes.Wait()
+	return len(j.unresponsivePeerIDs) == previousCount
+}
+
+// verifyCopies reports whether the copies on which a plan relies were read back before the call. If not, it reads them.
+func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
+	jobs := map[uint64]*copyJob{}
+	addRead := func(peerID uint64, files seqset.Set) {
+		if files = files.Subtract(j.verified[peerID]); peerID == 0 || files.IsEmpty() {
+			return
+		}
+		if jobs[peerID] == nil {
+			jobs[peerID] = &copyJob{volumeID: j.volumeID, sourcePeerIDs: []uint64{peerID}}
+		}
+		jobs[peerID].files = jobs[peerID].files.Union(files)
+	}
+	for key, files := range plan {
+		addRead(key.remainingPeerID, j.listUnprovenFiles(volume, key, files))
+	}
+	for peerID, files := range j.listSuspectCopies(volume, plan) {
+		addRead(peerID, files)
+	}
+	var reads sync.WaitGroup
+	for _, job := range jobs {
+		reads.Go(func() {
+			if err := j.verifyStoredCopies(ctx, job); err != nil {
+				j.Logger.Debug("a remaining copy failed verification", "error", err)
+			}
+			j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
+		})
+	}
+	reads.Wait()
+	for peerID, job := range jobs {
+		j.verified[peerID] = j.verified[peerID].Union(job.copied)
+		j.unreadable[peerID] = j.unreadable[peerID].Union(job.files.Subtract(job.copied))
+	}
+	return len(jobs) == 0
+}
+
+// listUnprovenFiles returns those of an eviction's files whose remaining copy must be read back.
+func (j *trimJob) listUnprovenFiles(volume *catalog.Volume, key evictionKey, files seqset.Set) seqset.Set {
+	holder := volume.FindPeer(key.peerID)
+	return files.Subtract(j.identical[key]).Subtract(j.empty[key].Intersect(holder.Missing).Subtract(holder.Corrupt))
+}
+
+func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, plan evictionPlan) error {
+	batch := &catalogpb.CommandBatch{}
+	for key, files := range plan {
+		// Without a remaining copy, the holder is asked first, so that a wrong record cannot destroy data.
+		if key.remainingPeerID == 0 && !files.Intersect(volume.Live).IsEmpty() {
+			if err := j.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
+				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, key.peerID)
+				return ctx.Err()
+			}
+		}
+		if key.remainingPeerID != 0 {
+			j.noteRemainingCopies(holderKey{volume.ID, key.peerID}, key.remainingPeerID, files.Intersect(j.verified[key.remainingPeerID].Union(j.identical[key])))
+		}
+		batch.Commands = append(batch.Commands, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: &catalogpb.EvictCopies{
+			VolumeId: volume.ID, Placement: volume.FindPeer(key.peerID).Placement, Generations: []byte(files), SlotCount: uint32(j.slotCount),
+			VerifiedPeerId: key.remainingPeerID, UnresponsivePeerIds: j.unresponsivePeerIDs,
+		}}})
+	}
+	_, err := catalog.Propose(ctx, j.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+	return err
+}

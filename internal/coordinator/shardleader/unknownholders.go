@@ -1,0 +1,43 @@
+package shardleader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+)
+
+// maxUnknownHolderAbsence is the policy time for which a peer may have been seen offline before it became unknown. A
+// gateway that stops closes its peers' links first.
+const maxUnknownHolderAbsence = time.Minute
+
+// selectUnknownHolders returns up to count peers that cannot be observed, and were online until then. They complete a
+// volume that is opened while the peers reconnect after an outage. They get no slot, and are owed its files.
+func (l *Leader) selectUnknownHolders(table *roster.Table, count int) (selectedIDs []uint64) {
+	if count <= 0 {
+		return nil
+	}
+	var peerIDs []uint64
+	for index := range table.Peers {
+		peer := &table.Peers[index]
+		if _, hasBeenOnline := table.Population.GetChangeTime(peer.Index); hasBeenOnline && peer.State == policy.StateUnknown &&
+			!peer.Releasing && table.Population.GetAbsence(peer.Index) < maxUnknownHolderAbsence {
+			peerIDs = append(peerIDs, peer.ID)
+		}
+	}
+	for _, index := range l.random.Perm(len(peerIDs))[:min(count, len(peerIDs))] {
+		selectedIDs = append(selectedIDs, peerIDs[index])
+	}
+	return selectedIDs
+}
+
+// appendOfflinePeers adds those of candidateIDs that are not online, and are not in peerIDs.
+func (l *Leader) appendOfflinePeers(peerIDs, candidateIDs []uint64) []uint64 {
+	for _, peerID := range candidateIDs {
+		if peer := l.Roster.GetPeer(peerID); !peer.IsOnline() && !slices.Contains(peerIDs, peerID) {
+			peerIDs = append(peerIDs, peerID)
+		}
+	}
+	return peerIDs
+}

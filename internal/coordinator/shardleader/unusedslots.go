@@ -1,0 +1,102 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// unusedSlots is empty slots of one holder that no copy is expected to fill.
+type unusedSlots struct {
+	holder *catalog.Holder
+	files  seqset.Set
+}
+
+// listUnusedSlots returns the empty slots that an online holder should lose. Once it has departed, they can no longer be
+// fenced: they would block repairs, and make a returning holder's copy an excess.
+func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder) seqset.Set {
+	volume, empty := state.volume, holder.SelectReserved(holder.Missing).Subtract(holder.Corrupt)
+	if empty.IsEmpty() || !holder.IsWritable() {
+		return ""
+	}
+	var unused seqset.Set
+	if state.isFailedDestination(holder.PeerID) {
+		unused = state.failedDestinations[holder.PeerID].refusedFiles
+	}
+	// The holder was one more target of an upload, and did not take the file.
+	if unowed := empty.Subtract(holder.Owed); !unowed.IsEmpty() {
+		planned := computeCoverage(volume, func(other *catalog.Holder) seqset.Set {
+			if !m.getAssessedClass(other).includes(classCounted) {
+				return ""
+			}
+			return volume.ListCopies(other).Union(other.Owed)
+		})
+		unused = unused.Union(unowed.Intersect(planned.listAtLeast(int(m.Settings.Target))))
+	}
+	// The policy keeps a file's last slot in reserve, so a repair can need two.
+	if !m.peers[holder.PeerID].Accepting && state.work != nil {
+		needy := state.work.belowFloor.Union(state.work.reconstruction.files)
+		unused = unused.Union(needy.Intersect(volume.ListExcess(m.Settings.GetCopyLimit()-2, volume.ListSlots)))
+	}
+	return unused.Intersect(empty)
+}
+
+// lateWriteDelay lets a holder that has just resumed store the writes that waited beside its inventory.
+const lateWriteDelay = time.Second
+
+// evictUnusedSlots fences each holder's slots and then takes its inventory, so that a late write is either refused or
+// recorded. A peer of an earlier release ignores the fence, so unless a repair waits, an earlier inventory and a delay come first.
+func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots, isUrgent bool) (err error) {
+	if len(slots) > 0 && !isUrgent {
+		for _, unused := range slots {
+			_ = l.takeInventory(ctx, unused.holder.PeerID, []uint64{volume.ID}) // The second inventory reports a failure.
+		}
+		syncutil.Sleep(ctx, lateWriteDelay)
+	}
+	for _, unused := range slots {
+		err = errors.Join(err, l.evictHolderSlots(ctx, volume.ID, unused))
+	}
+	return err
+}
+
+func (l *Leader) evictHolderSlots(ctx context.Context, volumeID uint64, unused unusedSlots) error {
+	selectIdleFiles := func(files seqset.Set) seqset.Set {
+		return files.Subtract(l.listWrittenFiles(volumeID, files, uploadTimeout))
+	}
+	fenced := selectIdleFiles(unused.files)
+	if err := l.fenceEmptySlots(ctx, volumeID, unused.holder, fenced); err != nil {
+		return err
+	}
+	if err := l.takeInventory(ctx, unused.holder.PeerID, []uint64{volumeID}); err != nil && !errors.Is(err, errFalseInventory) {
+		return err
+	}
+	// The command is rejected if no file is left.
+	return l.evictEmptySlots(ctx, volumeID, unused.holder.Placement, selectIdleFiles(fenced))
+}
+
+// fenceEmptySlots makes a holder refuse, under its placement number, those of generations of which it has no bytes.
+// If no eviction follows, a transfer to such a slot is refused until the slot counts as unused again.
+func (l *Leader) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *catalog.Holder, generations seqset.Set) error {
+	for !generations.IsEmpty() {
+		files, batch, err := l.readManifest(volumeID, generations, maxRemovalFiles, unlimitedBytes)
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
+		if cancel(); err != nil {
+			return fmt.Errorf("fence %d slots of volume %016x on peer %016x: %w: %w", len(files), volumeID, holder.PeerID, errOrderFailed, err)
+		}
+		generations = generations.Subtract(batch)
+	}
+	return nil
+}
+
+// canEvictUnusedSlots is false while an eviction would cancel the copies that are owed.
+func (l *Leader) canEvictUnusedSlots() bool { return l.HasCatalogVersion(wire.CatalogVersion3) }

@@ -1,0 +1,127 @@
+package shardleader
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// fileOmittingNetwork has a gateway that fails to send one file to any destination, and reports it as unsent.
+type fileOmittingNetwork struct {
+	Network
+	omitted *atomic.Pointer[simulatedFile]
+}
+
+func (n fileOmittingNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
+	gateway, err := n.Network.RouteToGateway(peerID)
+	if err != nil {
+		return nil, err
+	}
+	mux := link.NewMux()
+	wire.CopyFiles.Handle(mux, func(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+		file, fileCount := n.omitted.Load(), len(request.Files)
+		if file != nil && request.VolumeId == file.volumeID && request.DestinationPeerId != 0 {
+			request.Files = slices.DeleteFunc(request.Files, func(entry *wire.FileEntry) bool { return entry.Generation == file.generation })
+		}
+		response, err := wire.CopyFiles.Call(ctx, gateway, request)
+		if err == nil && len(request.Files) < fileCount {
+			response.Failure, response.UnsentGenerations = "a source timed out", []byte(seqset.Of(file.generation))
+		}
+		return response, err
+	})
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if request.Method == wire.CopyFiles.ID {
+			return mux.Call(ctx, request)
+		}
+		return gateway.Call(ctx, request)
+	}), nil
+}
+
+// partialRepair is a file with a limit of three, two online copies, an expired holder, and an empty slot at destinationID.
+type partialRepair struct {
+	*simulation
+	file                     *simulatedFile
+	expiredID, destinationID uint64
+	omitted                  atomic.Pointer[simulatedFile]
+	losesAnswer              atomic.Bool
+}
+
+func startPartialRepair(s *simulation) *partialRepair {
+	r := &partialRepair{simulation: s}
+	s.configureTerm = func(_ context.Context, config *Config) {
+		config.Network = copyLosingNetwork{fileOmittingNetwork{config.Network, &r.omitted}, s, &r.losesAnswer}
+	}
+	s.stopLeader()
+	s.startLeader()
+	files := s.uploadFiles(40, smallFileSize)
+	r.file = files[slices.IndexFunc(files, func(file *simulatedFile) bool { return s.group.shard.GetVolume(file.volumeID).Live.Count() > 1 })]
+	holderIDs := s.listDiskCopies(r.file)
+	r.expiredID = holderIDs[0]
+	r.omitted.Store(r.file)
+	s.setOnline(false, r.expiredID)
+	s.waitForCondition("a new holder has the other files", 5*policyDay, func() bool {
+		holders := s.group.shard.GetVolume(r.file.volumeID).Holders
+		last := holders[len(holders)-1]
+		r.destinationID = last.PeerID
+		return !slices.Contains(holderIDs, last.PeerID) && last.Missing == seqset.Of(r.file.generation)
+	})
+	return r
+}
+
+// requireLimitAfterReturn requires that the expired holder's return leaves neither more nor fewer copies than the limit.
+func (r *partialRepair) requireLimitAfterReturn(expectedInitialCount int) {
+	r.setOnline(false, r.destinationID)
+	time.Sleep(time.Second) // The clock is virtual.
+	if copies := r.listDiskCopies(r.file); len(copies) != expectedInitialCount {
+		r.t.Fatalf("before the return, the peers %v have copies; expected %d", copies, expectedInitialCount)
+	}
+	r.setOnline(true, r.expiredID)
+	time.Sleep(policyHour)
+	if copies := r.listDiskCopies(r.file); len(copies) != 3 {
+		r.t.Fatalf("after the return of peer %d, the peers %v have copies; expected 3", r.expiredID, copies)
+	}
+	r.setOnline(true, r.destinationID)
+	r.waitForCondition("the excess ends", policyHour, func() bool {
+		leader := r.leader.Load()
+		return leader.listExcess(leader.getVolume(r.file.volumeID)).IsEmpty()
+	})
+	r.requireReadable(3, r.file)
+}
+
+func TestSlotOfUnsentFileCausesNoRemoval(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) { startPartialRepair(s).requireLimitAfterReturn(3) })
+}
+
+func TestSlotOfUnsentFileCountsAfterUnconfirmedRetry(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		r := startPartialRepair(s)
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) {
+				r.losesAnswer.Store(request.VolumeId == r.file.volumeID && wire.ListGenerations(request.Files).Contains(r.file.generation))
+			}
+		})
+		r.omitted.Store(nil)
+		s.waitForCondition("the retry stores the file", policyDay, func() bool { return len(s.listDiskCopies(r.file)) == 4 })
+		r.requireLimitAfterReturn(4)
+	})
+}
+
+func TestSlotOfUnsentFileCountsAfterUnconfirmedUpload(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		r, leader := startPartialRepair(s), s.leader.Load()
+		entries, _, err := leader.readManifest(r.file.volumeID, seqset.Of(r.file.generation), 1, unlimitedBytes)
+		s.require(err)
+		response, err := leader.BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: entries[0].FileId, SealedSize: entries[0].SealedSize})
+		s.require(err)
+		for _, target := range response.Targets {
+			s.withLock(func() { s.appendFile(target.PeerId, r.file.volumeID, target.Placement, r.file.generation, false) })
+		}
+		r.requireLimitAfterReturn(4)
+	})
+}

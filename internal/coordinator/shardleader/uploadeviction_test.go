@@ -1,0 +1,99 @@
+package shardleader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// A gateway that could not reach the holders reports them as failed, although the leader can read all their copies.
+func TestUploadKeepsReadableCopiesInThreeGroups(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 2}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders}
+		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
+		s.requireDiskCopies(file, holders...)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+	})
+}
+
+// All three holders fail the upload, and one is offline. The upload asks for three free slots, but the file's two
+// suffice, because the leader can read a copy back.
+func TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups(t *testing.T) {
+	for name, readCode := range map[string]link.Code{"two readable copies": 0, "one readable copy": link.CodeInternal} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{24, 12, 3, 2}, func(s *simulation) {
+				file := s.uploadFiles(1, smallFileSize)[0]
+				holders := s.listRecordedCopies(file)
+				s.editPeers(func(peer *mockPeer) { peer.readCode = readCode }, holders[1])
+				s.setOnline(false, holders[2])
+				time.Sleep(100 * time.Millisecond) // The roster has the departure, and no repair has finished.
+				request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders}
+				_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
+				s.requireDiskCopies(file, holders...)
+
+				request.FailedPeerIds = holders[1:]
+				_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+				s.require(err)
+				s.requireDiskCopies(file, holders...)
+			})
+		})
+	}
+}
+
+func TestUploadReplacesUnreadableCopyWithoutFreeSlot(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]}
+		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		s.requireDiskCopies(file, holders[1:]...)
+	})
+}
+
+// All peers stall during a repeated upload, whose replacement targets take the free slots. Only the holders resume.
+func TestUploadEvictsNoCopyWhileVerifiedCopiesSpanThreeGroups(t *testing.T) {
+	runSimulation(t, layout{24, 12, 5, 2}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: slices.Clone(holders[1:])}
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		for _, target := range answer.Targets {
+			if !target.HasCopy {
+				s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, target.PeerId)
+				request.FailedPeerIds = append(request.FailedPeerIds, target.PeerId)
+			}
+		}
+		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The request may be refused.
+		s.requireDiskCopies(file, holders...)
+		repeated, err := s.storeFile(file.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(repeated))
+	})
+}
+
+// Two of four holders are read-only. They answer the removal probe, as peers of an earlier release do.
+func TestUploadEvictsCopyIfVerifiedHoldersCannotStoreMarks(t *testing.T) {
+	runMarkSimulation(t, layout{24, 12, 4, 0}, func(s *simulation, file *simulatedFile) {
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.refusesWrites, peer.isNotAccepting, peer.refusesOrders = true, true, true }, holders[:2]...)
+		if err := s.commitFile(file); err == nil {
+			s.t.Fatal("the commit succeeded with two marks")
+		}
+		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, holders[:2]...)
+		_, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: volumeFileSize})
+		s.require(err)
+		if copies := s.listDiskCopies(file); len(copies) != 3 || !slices.Equal(copies[1:], holders[2:]) {
+			s.t.Fatalf("the copies are on %v; expected one of %v, and %v", copies, holders[:2], holders[2:])
+		}
+	})
+}

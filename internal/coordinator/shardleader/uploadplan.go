@@ -1,0 +1,272 @@
+package shardleader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// maxReplacementRounds bounds the evictions for one request, whose free slots a repair or a returning holder may take.
+const maxReplacementRounds = 3
+
+// uploadPlan is a choice of targets among a volume's online holders.
+type uploadPlan struct {
+	required spread
+	targets  []*wire.UploadTarget
+	factors  []policy.Factors
+	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
+	// fewer when deleted content returns to it.
+	vacancyCount int
+	// isUnwritable is set while the file has an excess.
+	isUnwritable bool
+}
+
+func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
+
+// isComplete reports whether the volume needs no further holder.
+func (p *uploadPlan) isComplete() bool {
+	return p.getSpread().covers(p.required) && p.vacancyCount <= 0
+}
+
+func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadResponse {
+	achieved := p.getSpread().limit(p.required)
+	return &wire.BeginUploadResponse{
+		VolumeId: file.VolumeId, Generation: file.Generation, Known: file.State == catalogpb.FileRecord_STATE_COMMITTED,
+		Targets: p.targets, ZoneCount: uint32(achieved.zones), NetworkCount: uint32(achieved.networks),
+	}
+}
+
+// planUpload chooses the holders that have the file, then those that the spread needs, and for new content others up
+// to the target count. It starts or renews the generation's timeout.
+func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
+	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
+	volume, getClass, plan := l.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	// file can be older than a delete. A dead generation has no slots, so nothing would count or remove a copy of it.
+	if !volume.Live.Contains(file.Generation) && !volume.Pending.Contains(file.Generation) {
+		plan.isUnwritable = true
+		return plan
+	}
+	plan.isUnwritable = l.listUnwritableFiles(table, volume).Contains(file.Generation)
+	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
+	for index := range volume.Holders {
+		if holder := &volume.Holders[index]; getClass(holder).includes(classMember) && holder.CanStore(file.Generation) {
+			candidates = append(candidates, holder)
+		}
+	}
+	if !isKnown {
+		plan.required = getRequiredSpread(table)
+		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
+	}
+	failedPeerIDs = append(l.listUnmarkablePeers(volume, file.Generation), failedPeerIDs...)
+	candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
+		return !getClass(holder).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
+	})
+	choose := func(isChosen func(hasCopy bool, factors policy.Factors) bool) {
+		candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
+			hasCopy := isKnown && holder.HasFile(file.Generation)
+			factors := table.Population.GetFactors(table.Find(holder.PeerID).Index)
+			if !isChosen(hasCopy, factors) {
+				return false
+			}
+			if !hasCopy && plan.isUnwritable {
+				return false
+			}
+			l.unwrittenSlots.noteUpload(makeHolderKey(volume, holder), file.Generation)
+			plan.factors = append(plan.factors, factors)
+			plan.targets = append(plan.targets, &wire.UploadTarget{
+				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable,
+				Group: factors.Group, Zone: factors.Zone, Network: factors.Network,
+			})
+			return true
+		})
+	}
+	choose(func(hasCopy bool, _ policy.Factors) bool { return hasCopy })
+	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
+	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(l.Settings.Target) })
+	// A refused upload of known content must not keep the volume's empty holders from being dropped.
+	if !isKnown || plan.isComplete() {
+		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
+	}
+	return plan
+}
+
+// growVolume gives a file further slots until its online holders have the required spread. At the copy limit, it replaces
+// copies to reach three churn groups. The file stays in its volume, because holders that failed may have a copy of it.
+func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
+	l.countGrowingUpload(file.VolumeId, 1)
+	defer l.countGrowingUpload(file.VolumeId, -1)
+	for round := 0; ; round++ {
+		plan, isFull, err := l.addTargets(ctx, file, failedPeerIDs)
+		if !l.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
+			return nil, newDeadGenerationError(file.VolumeId, file.Generation)
+		}
+		if err != nil || plan.getSpread().covers(groupSpread) {
+			return plan, err
+		}
+		if !isFull && round < maxReplacementRounds && l.finishPendingOrders(ctx, file) {
+			continue
+		}
+		groupCount, reason := plan.getSpread().groups, "no other suitable peer is online"
+		if isFull {
+			reason = "the file is at the copy limit"
+		}
+		if isFull && round < maxReplacementRounds {
+			slotCount := l.Settings.GetCopyLimit()
+			if !plan.isUnwritable {
+				slotCount -= groupSpread.groups - groupCount
+			}
+			if err = l.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
+				continue
+			}
+			// A concurrent repair may have added a group.
+			if l.planIntent(file, failedPeerIDs).getSpread().groups > groupCount {
+				continue
+			}
+			reason += ": " + err.Error()
+		}
+		return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
+			groupCount, groupSpread.groups, reason)
+	}
+}
+
+// finishPendingOrders reports whether an online holder confirmed an order that had kept it from being a target of file.
+func (l *Leader) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
+	volume, job, orderCount := l.getVolume(file.VolumeId), &trimJob{Leader: l, volumeID: file.VolumeId}, 0
+	for _, holder := range volume.Holders {
+		finishOrder := job.finishRemoval
+		if holder.State == catalog.HolderStaged {
+			finishOrder = l.fenceTransfer
+		} else if !holder.Dropping && !holder.Unremoved.Contains(file.Generation) {
+			continue
+		}
+		if l.getClass(&holder).includes(classReachable) && ignoreConflict(finishOrder(ctx, volume, &holder)) == nil {
+			orderCount++
+		}
+	}
+	return orderCount > len(job.unresponsivePeerIDs)
+}
+
+func (l *Leader) countGrowingUpload(volumeID uint64, delta int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.growingVolumes[volumeID] += delta; l.growingVolumes[volumeID] == 0 {
+		delete(l.growingVolumes, volumeID)
+	}
+}
+
+// addTargets reserves free slots for a file. isFull reports that the copy limit keeps the plan from being improved.
+func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan, isFull bool, err error) {
+	select {
+	case l.growSemaphore <- struct{}{}:
+		defer func() { <-l.growSemaphore }()
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+	for {
+		var peerIDs []uint64
+		l.plan(func(table *roster.Table) {
+			plan = l.planUpload(table, file, failedPeerIDs)
+			peerIDs = l.selectNewHolders(table, file, plan, failedPeerIDs)
+		})
+		if plan.isUnwritable || len(peerIDs) == 0 {
+			return plan, plan.isUnwritable, nil
+		}
+		// A peer that departs keeps its slot, so none is reserved unless there are enough for three groups.
+		files, slotCount := seqset.Of(file.Generation), l.Settings.GetCopyLimit()-max(1, groupSpread.groups-plan.getSpread().groups)
+		if err := l.expireHolders(ctx, file.VolumeId, files, slotCount); err != nil {
+			return nil, false, err
+		}
+		if volume := l.getVolume(file.VolumeId); volume.ListExcess(slotCount, volume.ListSlots).Contains(file.Generation) {
+			return plan, true, nil
+		}
+		_, err = l.reserveSlots(ctx, file.VolumeId, peerIDs[0], files, false)
+		if link.GetCode(err) == link.CodeFull {
+			return plan, true, nil
+		}
+		if err != nil && link.GetCode(err) != link.CodeConflict {
+			return nil, false, err
+		}
+	}
+}
+
+// replaceCopies reduces a file's slots to slotCount. The work outlasts ctx, so that a file whose verification takes
+// longer than a request has its free slots at a retry.
+func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, slotCount int, failedPeerIDs []uint64) error {
+	results := l.replacements.DoChan(fmt.Sprint(file.VolumeId, file.Generation), func() (any, error) {
+		// After the request's end, repair would otherwise refill each slot that the job frees.
+		l.countGrowingUpload(file.VolumeId, 1)
+		defer l.countGrowingUpload(file.VolumeId, -1)
+		term, volume := l.waitForTerm(), l.getVolume(file.VolumeId)
+		for _, holder := range volume.Holders {
+			if peer := l.Roster.GetPeer(holder.PeerID); l.mayHaveReturned(&holder, &peer) {
+				if err := l.rejoinHolder(term, volume, &holder); err != nil {
+					return nil, err
+				}
+			}
+		}
+		unmarkablePeerIDs := l.listUnmarkablePeers(volume, file.Generation)
+		job := &trimJob{
+			Leader: l, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
+			isForUpload: true, failedPeerIDs: slices.Concat(unmarkablePeerIDs, failedPeerIDs), unmarkablePeerIDs: unmarkablePeerIDs,
+		}
+		return nil, job.run(term)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if
+// they would still not reach three groups, so that a refused upload uses no slot.
+func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
+	volume, factors := l.getVolume(file.VolumeId), slices.Clone(plan.factors)
+	var indexes []policy.PeerIndex
+	for _, target := range plan.targets {
+		indexes = append(indexes, table.Find(target.PeerId).Index)
+	}
+	for !countSpread(factors).covers(plan.required) || len(peerIDs) < plan.vacancyCount {
+		isSpread := countSpread(factors).covers(plan.required)
+		isUseful := func(index policy.PeerIndex) bool {
+			return !slices.Contains(failedPeerIDs, table.Peers[index].ID) && !slices.Contains(indexes, index) &&
+				(isSpread || improvesSpread(factors, table.Population.GetFactors(index), plan.required))
+		}
+		index, ok := findHolderWithoutSlot(table, volume, file.Generation, isUseful)
+		if !ok {
+			index, ok = l.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
+				return volume.FindPeer(table.Peers[index].ID) == nil && isUseful(index)
+			})
+		}
+		if !ok {
+			break
+		}
+		indexes, factors = append(indexes, index), append(factors, table.Population.GetFactors(index))
+		peerIDs = append(peerIDs, table.Peers[index].ID)
+	}
+	if !countSpread(factors).covers(groupSpread) {
+		return nil
+	}
+	return peerIDs
+}
+
+// findHolderWithoutSlot returns a useful peer that holds other files of the volume, so that the volume keeps few holders.
+func findHolderWithoutSlot(table *roster.Table, volume *catalog.Volume, generation uint64, isUseful func(policy.PeerIndex) bool) (policy.PeerIndex, bool) {
+	for _, holder := range volume.Holders {
+		peer := table.Find(holder.PeerID)
+		if holder.Unreserved.Subtract(holder.Refused).Contains(generation) && classifyHolder(&holder, peer).includes(classReliable) && peer.Accepting && isUseful(peer.Index) {
+			return peer.Index, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,139 @@
+package shardleader
+
+import (
+	"context"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// usageBatchSize is the number of volumes that GetUsage copies in one turn of the maintenance goroutine.
+const usageBatchSize = 2048
+
+// listedFilesPerVolume bounds wire.VolumeAtRisk.Files.
+const listedFilesPerVolume = 10
+
+// departureMeter estimates what a policy that replaces every departed copy at once would have copied.
+type departureMeter struct {
+	incarnation uint64
+	bytes       int64
+}
+
+// recordDeparture counts the copies of a peer that has just left, except those of files that keep target reachable copies.
+func (m *maintenance) recordDeparture(previous *roster.Peer, peer *peerState) {
+	if !previous.IsOnline() || peer.State != policy.StateDeparted && peer.State != policy.StateExpired {
+		return
+	}
+	for _, state := range peer.volumes {
+		if holder := state.volume.FindPeer(peer.ID); holder != nil {
+			files := state.volume.ListCopies(holder).Subtract(state.reachable.listAtLeast(int(m.Settings.Target) + 1))
+			m.departures.bytes += estimateBytes(state.volume, files)
+		}
+	}
+}
+
+// estimateBytes returns the encrypted size of some live files of a volume: exact for all of them, else from the mean size.
+func estimateBytes(volume *catalog.Volume, files seqset.Set) int64 {
+	if files == volume.Live {
+		return volume.LiveBytes
+	}
+	return int64(float64(volume.LiveBytes) * float64(files.Count()) / float64(volume.Live.Count()))
+}
+
+// GetUsage returns the shard's status, each peer's stored bytes and the volumes at risk. It takes immutable volumes from
+// the maintenance goroutine in batches, and adds them up on the caller's goroutine.
+func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) (*wire.ShardUsage, error) {
+	status, err := l.GetStatus(ctx, &wire.ShardRequest{Shard: request.Shard})
+	if err != nil {
+		return nil, err
+	}
+	m := l.maintenance
+	usage := &wire.ShardUsage{Status: status, StoredBytes: map[uint64]int64{}, FilesAtRisk: map[uint64]int64{}, UnreachableFiles: map[uint64]int64{}}
+	l.Roster.Read(func(table *roster.Table) { usage.PolicyMs = table.Now.Milliseconds() })
+	err = m.inspectState(ctx, func() {
+		if m.departures.incarnation == 0 {
+			m.departures.incarnation = m.random.Uint64() | 1
+		}
+		usage.Incarnation, usage.DepartedBytes = m.departures.incarnation, m.departures.bytes
+	})
+	type assessment struct {
+		volume    *catalog.Volume
+		reachable coverage
+	}
+	var batch []assessment
+	for start, hasMore := 0, !request.TotalsOnly; hasMore && err == nil; start += usageBatchSize {
+		batch = batch[:0]
+		err = m.inspectState(ctx, func() {
+			states := m.volumeList[min(start, len(m.volumeList)):]
+			hasMore = len(states) > usageBatchSize
+			for _, state := range states[:min(len(states), usageBatchSize)] {
+				if state.assessed != nil {
+					batch = append(batch, assessment{state.assessed, state.reachable})
+				}
+			}
+		})
+		for _, entry := range batch {
+			addVolumeUsage(usage, entry.volume, entry.reachable, int(l.Settings.Floor))
+		}
+		usage.VolumesAtRisk = wire.SelectVolumesAtRisk(usage.VolumesAtRisk)
+	}
+	for _, risk := range usage.VolumesAtRisk {
+		if err == nil {
+			err = l.addFilesAtRisk(risk)
+		}
+	}
+	return usage, err
+}
+
+// addFilesAtRisk lists the first of a volume's files that have the fewest reachable copies.
+func (l *Leader) addFilesAtRisk(risk *wire.VolumeAtRisk) error {
+	volume := l.getVolume(risk.VolumeId)
+	generations := countCopies(volume, l.getClass, classReachable).listBelow(int(risk.ReachableCopies) + 1)
+	entries, _, err := l.readManifest(volume.ID, generations, listedFilesPerVolume, unlimitedBytes)
+	for _, entry := range entries {
+		file := &wire.FileAtRisk{FileId: entry.FileId}
+		for _, holder := range volume.Holders {
+			if holder.HasFile(entry.Generation) {
+				file.PeerIds = append(file.PeerIds, holder.PeerID)
+			}
+		}
+		risk.Files = append(risk.Files, file)
+	}
+	return err
+}
+
+// FindNames returns a name in this shard for each of the request's files that has one.
+func (l *Leader) FindNames(ctx context.Context, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
+	return readCurrentState(ctx, l.Group, request, catalog.FindNames)
+}
+
+func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable coverage, floor int) {
+	var risk *wire.VolumeAtRisk
+	belowFloor := reachable.listBelow(floor)
+	if !belowFloor.IsEmpty() {
+		risk = &wire.VolumeAtRisk{VolumeId: volume.ID, FileCount: belowFloor.Count()}
+		for reachable.listBelow(int(risk.ReachableCopies) + 1).IsEmpty() {
+			risk.ReachableCopies++
+		}
+		usage.VolumesAtRisk = append(usage.VolumesAtRisk, risk)
+	}
+	lost := reachable.listBelow(1)
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		if files := volume.ListCopies(holder); !files.IsEmpty() {
+			lost = lost.Subtract(files)
+			usage.StoredBytes[holder.PeerID] += estimateBytes(volume, files)
+			if risk != nil && !files.Intersect(belowFloor).IsEmpty() {
+				risk.PeerIds = append(risk.PeerIds, holder.PeerID)
+				usage.FilesAtRisk[holder.PeerID] += files.Intersect(belowFloor).Count()
+				if risk.ReachableCopies == 0 {
+					usage.UnreachableFiles[holder.PeerID] += files.Intersect(reachable.listBelow(1)).Count()
+				}
+			}
+		}
+	}
+	usage.LostFiles += lost.Count()
+}

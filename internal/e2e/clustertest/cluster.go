@@ -1,0 +1,183 @@
+//go:build unix
+
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// WaitTimeout is generous: it only bounds a failing test.
+const WaitTimeout = 60 * time.Second
+
+// Executable is the path of the holdfast program that Main built.
+var Executable string
+
+// Main builds the holdfast program, runs the tests and exits.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "holdfast-e2e")
+	if err != nil {
+		panic(err)
+	}
+	Executable = filepath.Join(directory, "holdfast")
+	build := exec.CommandContext(context.Background(), "go", "build", "-o", Executable, "github.com/selwyn-commons/holdfast/cmd/holdfast")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build holdfast: %v\n%s", err, output))
+	}
+	code := m.Run()
+	if err := os.RemoveAll(directory); err != nil {
+		panic(err)
+	}
+	os.Exit(code)
+}
+
+// Cluster is a running cluster that belongs to one test. Its methods end the test when they fail.
+type Cluster struct {
+	*localcluster.Cluster
+	T       *testing.T
+	Options localcluster.Options
+	// API is a client of all gateways that does not retry.
+	API *client.Client
+}
+
+// Start marks the test as parallel, and starts 12 peers, one gateway without a cache and one coordinator with two
+// shards, unless configure changes that. configure may be nil.
+func Start(t *testing.T, configure func(*localcluster.Options)) *Cluster {
+	t.Helper()
+	t.Parallel()
+	c := &Cluster{T: t, Options: NewOptions(t, configure)}
+	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
+	defer cancel()
+	var err error
+	c.Cluster, err = localcluster.Start(ctx, c.Options)
+	c.Require(err)
+	t.Cleanup(func() {
+		c.Stop()
+		if t.Failed() {
+			PrintServerLogs(t, c.Cluster)
+		}
+	})
+	c.API = c.Connect(c.Manifest().Gateways...)
+	return c
+}
+
+// NewOptions returns the options with which Start starts a cluster.
+func NewOptions(t *testing.T, configure func(*localcluster.Options)) localcluster.Options {
+	options := localcluster.Options{
+		Directory: t.TempDir(), Executable: Executable, GatewayCount: 1, CoordinatorCount: 1, GatewayCacheBytes: localcluster.NoGatewayCache,
+		Peers: localcluster.GeneratePeers(12), Settings: localcluster.NewDefaultSettings(1),
+	}
+	options.Settings.ShardCount = 2
+	if configure != nil {
+		configure(&options)
+	}
+	options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
+	return options
+}
+
+// PrintServerLogs logs the end of each gateway's and coordinator's log.
+func PrintServerLogs(t *testing.T, cluster *localcluster.Cluster) {
+	for _, node := range cluster.Manifest().Nodes {
+		if log, err := os.ReadFile(node.LogFile); err == nil && node.Role != localcluster.RolePeer {
+			t.Logf("log of %s:\n%s", node.Name, log[max(0, len(log)-3000):])
+		}
+	}
+}
+
+// Connect returns a client of gateways that does not retry. The test's cleanup closes it.
+func (c *Cluster) Connect(gateways ...string) *client.Client {
+	c.T.Helper()
+	connected, err := client.New(client.Options{Gateways: gateways, Token: c.Manifest().Token, MaxAttempts: 1})
+	c.Require(err)
+	c.T.Cleanup(func() { connected.Close() })
+	return connected
+}
+
+// Require ends the test if err is not nil.
+func (c *Cluster) Require(err error) {
+	c.T.Helper()
+	if err != nil {
+		c.T.Fatal(err)
+	}
+}
+
+// Poll calls check until it returns nil or timeout has passed, and returns its last result.
+func Poll(timeout time.Duration, check func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
+		if err := check(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// WaitUntil ends the test unless check returns nil within WaitTimeout.
+func (c *Cluster) WaitUntil(check func() error) {
+	c.T.Helper()
+	if err := Poll(WaitTimeout, check); err != nil {
+		c.T.Fatalf("after %v: %v", WaitTimeout, err)
+	}
+}
+
+// ApplyToNodes applies an operation, such as KillNode, to each named node.
+func (c *Cluster) ApplyToNodes(operation func(name string) error, names ...string) {
+	c.T.Helper()
+	for _, name := range names {
+		c.Require(operation(name))
+	}
+}
+
+// ListNodes returns the names of the nodes that have a role.
+func (c *Cluster) ListNodes(role string) (names []string) {
+	for _, node := range c.Manifest().Nodes {
+		if node.Role == role {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// GetNode returns the named node's current description.
+func (c *Cluster) GetNode(name string) localcluster.Node {
+	nodes := c.Manifest().Nodes
+	return nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == name })]
+}
+
+// CopyDisks copies the data directories of nodes that are not running. The returned function kills the nodes and puts
+// the copies back, without starting them.
+func (c *Cluster) CopyDisks(names ...string) (restoreDisks func()) {
+	c.T.Helper()
+	directory := c.T.TempDir()
+	for _, name := range names {
+		c.Require(os.CopyFS(filepath.Join(directory, name), os.DirFS(c.GetNode(name).DataDirectory)))
+	}
+	return func() {
+		c.T.Helper()
+		c.ApplyToNodes(c.WipeNode, names...)
+		for _, name := range names {
+			c.Require(os.CopyFS(c.GetNode(name).DataDirectory, os.DirFS(filepath.Join(directory, name))))
+		}
+	}
+}
+
+// WaitForPeersOnline waits until the status reports count online peers.
+func (c *Cluster) WaitForPeersOnline(count int) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		status, err := c.API.GetStatus(c.T.Context())
+		if err == nil && status.PeersOnline != int64(count) {
+			return fmt.Errorf("%d peers are online, expected %d", status.PeersOnline, count)
+		}
+		return err
+	})
+}

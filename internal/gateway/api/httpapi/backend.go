@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// Backend is the storage behind the API. Its errors wrap those of package gateway.
+type Backend interface {
+	// Put stores body, whose length is sizeHint, or unknown when that is -1. It stores nothing if verify fails.
+	Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error)
+	Stat(ctx context.Context, sha256 [32]byte) (size int64, err error)
+	// Read returns verified bytes. A length of -1 means the rest of the file. With isPlayer, it may return a prefix.
+	Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error)
+	// Delete succeeds for an unknown file.
+	Delete(ctx context.Context, sha256 [32]byte) error
+	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, answer *wire.ListCopiesResponse, err error)
+	GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
+}
+
+// StoredFile is the result of an acknowledged upload.
+type StoredFile struct {
+	SHA256  [32]byte
+	Size    int64
+	Created bool
+}
+
+// Content is the verified body of a read.
+type Content struct {
+	Length   int64
+	CacheHit bool
+	Body     interface {
+		io.WriterTo
+		Close()
+	}
+}
+
+// NewGatewayBackend returns the Backend that a gateway provides.
+func NewGatewayBackend(files *gateway.Gateway) Backend { return gatewayBackend{files} }
+
+type gatewayBackend struct{ *gateway.Gateway }
+
+func (b gatewayBackend) Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error) {
+	upload, err := b.Receive(ctx, body, sizeHint)
+	if err != nil {
+		return StoredFile{}, err
+	}
+	defer upload.Close()
+	if err := verify(upload.SHA256); err != nil {
+		return StoredFile{}, err
+	}
+	created, err := b.Store(ctx, upload, nil)
+	return StoredFile{SHA256: upload.SHA256, Size: upload.Size, Created: created}, err
+}
+
+func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error) {
+	content, err := b.ReadRange(ctx, sha256, offset, length, isPlayer)
+	if err != nil {
+		return Content{}, err
+	}
+	return Content{Length: content.Length, CacheHit: content.CacheHit, Body: content}, nil
+}
+
+func (b gatewayBackend) Delete(ctx context.Context, sha256 [32]byte) error {
+	_, err := b.Gateway.Delete(ctx, sha256)
+	return err
+}
+
+func (b gatewayBackend) ListCopies(ctx context.Context, sha256 [32]byte) (string, *wire.ListCopiesResponse, error) {
+	fileID, answer, err := b.DescribeFile(ctx, sha256)
+	return fileID.String(), answer, err
+}

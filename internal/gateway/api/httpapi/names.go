@@ -1,0 +1,255 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const bucketsPath = "/v1/buckets"
+
+// NamesConfig enables the routes under /v1/buckets.
+type NamesConfig struct {
+	Store *names.Store
+	Files *gateway.Gateway
+	// S3Address is the listen address of this gateway's S3 endpoint, or empty.
+	S3Address string
+	// PresignRead returns a URL of an S3 endpoint that reads an object.
+	PresignRead func(endpoint *url.URL, name names.Name, credential *auth.Credential, now time.Time, lifetime time.Duration) string
+}
+
+// splitNamePath parses /v1/buckets/{bucket}/{resource}/{key}. It splits the escaped path, so that an escaped slash
+// cannot end the bucket.
+func splitNamePath(location *url.URL) (name names.Name, resource string, hasKey bool) {
+	bucket, rest, _ := strings.Cut(strings.TrimPrefix(location.EscapedPath(), bucketsPath+"/"), "/")
+	resource, key, hasKey := strings.Cut(rest, "/")
+	// An escaped path is always valid.
+	name.Bucket, _ = url.PathUnescape(bucket)
+	name.Key, _ = url.PathUnescape(key)
+	return name, resource, hasKey
+}
+
+// addNameRoutes fills nameRoutes, whose keys are the resources of splitNamePath.
+func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permission) {
+	define := func(label string, permission permission, serve func(exchange) (int, error), parameters ...string) *operation {
+		return &operation{permission: permission, scope: scopeBucket, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
+	}
+	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList).setScope(scopeAny)}
+	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits).setScope(scopeAny)}
+	h.nameRoutes = map[string]*route{
+		"": {
+			allow:  "GET, HEAD, PUT, DELETE",
+			get:    define("list_objects", permissionRead, h.serveObjectList, "prefix", "delimiter", "after", "limit"),
+			put:    define("create_bucket", permissionWrite, h.serveBucketCreation),
+			delete: define("delete_bucket", permissionDelete, h.serveBucketDeletion),
+		},
+		"objects": {
+			hasKey: true,
+			allow:  "GET, HEAD, PUT, DELETE",
+			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
+			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
+			delete: define("delete_object", permissionDelete, h.serveObjectDeletion),
+		},
+		"metadata": {
+			hasKey: true,
+			allow:  "GET, HEAD, PUT",
+			get:    define("stat_object", readPermission, h.serveMetadata),
+			put:    define("update_object", permissionWrite, h.serveMetadataUpdate),
+		},
+		"links": {hasKey: true, allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"settings": {
+			allow: "PUT",
+			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
+		},
+	}
+	preflight := define("preflight", readPermission, h.servePreflight)
+	preflight.ignoresQuery = true
+	h.nameRoutes["objects"].options, h.nameRoutes["metadata"].options = preflight, preflight
+	objects := h.nameRoutes["objects"]
+	objects.get.hasValidators, objects.put.honoursHeader, objects.put.takesBody = true, isObjectPutHeader, true
+	h.nameRoutes["metadata"].put.honoursHeader = isAttachmentHeader
+}
+
+// findNameRoute sets current.name, or returns nil for a path that is no route under /v1/buckets/.
+func (h *Handler) findNameRoute(current *exchange) *route {
+	location := current.request.URL
+	if !strings.HasPrefix(location.EscapedPath(), bucketsPath+"/") {
+		return nil
+	}
+	name, resource, hasKey := splitNamePath(location)
+	found := h.nameRoutes[resource]
+	// With a doubled slash, an object's path would otherwise address its bucket.
+	if found == nil || (hasKey && !found.hasKey) {
+		return nil
+	}
+	current.name = name
+	return found
+}
+
+func newRequestError(format string, args ...any) error {
+	return newError(http.StatusBadRequest, "invalid_request", format, args...)
+}
+
+// parseInteger returns a query parameter from minimum to maximum, or fallback if it is absent.
+func (e exchange) parseInteger(parameter string, fallback, minimum, maximum int) (int, error) {
+	if !e.query.Has(parameter) {
+		return fallback, nil
+	}
+	value, err := strconv.Atoi(e.query.Get(parameter))
+	if err != nil || value < minimum || value > maximum {
+		return 0, newRequestError("%s is %.40q; expected %d to %d", parameter, e.query.Get(parameter), minimum, maximum)
+	}
+	return value, nil
+}
+
+func (h *Handler) serveLimits(current exchange) (int, error) {
+	return h.writeJSON(current, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
+}
+
+func (e exchange) getListingContext() context.Context {
+	if e.request.Header[client.AllowIncompleteHeader] != nil {
+		return names.AllowIncompleteListings(e.ctx)
+	}
+	return e.ctx
+}
+
+func (h *Handler) serveBucketList(current exchange) (int, error) {
+	buckets, err := h.config.Names.Store.ListBuckets(current.getListingContext())
+	if err != nil {
+		return 0, err
+	}
+	list := client.BucketList{Buckets: []client.Bucket{}}
+	for _, bucket := range buckets {
+		if current.credential.HasBucket(bucket.Name) {
+			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
+			list.Buckets = append(list.Buckets, client.Bucket{Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings})
+		}
+	}
+	return h.writeJSON(current, http.StatusOK, list), nil
+}
+
+func (h *Handler) serveBucketCreation(current exchange) (int, error) {
+	status, err := http.StatusCreated, h.config.Names.Store.CreateBucket(current.ctx, current.name.Bucket)
+	if errors.Is(err, names.ErrBucketExists) {
+		status = http.StatusOK
+	} else if err != nil {
+		return 0, err
+	}
+	return h.writeHeader(current, status), nil
+}
+
+func (h *Handler) serveBucketSettings(current exchange) (int, error) {
+	isPublic, err := strconv.ParseBool(current.query.Get("public_read"))
+	if err != nil {
+		return 0, newRequestError("public_read is %.40q; expected true or false", current.query.Get("public_read"))
+	}
+	maxAge, err := current.parseInteger("max_age_s", int(client.DefaultMaxAge.Seconds()), 0, int(client.MaxAgeLimit.Seconds()))
+	if err != nil {
+		return 0, err
+	}
+	if !isPublic {
+		maxAge = 0
+	}
+	settings := &wire.BucketSettings{PublicRead: isPublic, MaxAgeS: uint32(maxAge)}
+	if err := h.config.Names.Store.SetBucketSettings(current.ctx, current.name.Bucket, settings); err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: maxAge}), nil
+}
+
+func (h *Handler) serveBucketDeletion(current exchange) (int, error) {
+	if err := h.config.Names.Store.DeleteBucket(current.ctx, current.name.Bucket); err != nil && !errors.Is(err, names.ErrNoBucket) {
+		return 0, err
+	}
+	return h.writeHeader(current, http.StatusNoContent), nil
+}
+
+func (h *Handler) serveObjectList(current exchange) (int, error) {
+	limit, err := current.parseInteger("limit", names.MaxListEntries, 1, names.MaxListEntries)
+	if err != nil {
+		return 0, err
+	}
+	query, bucket := current.query, current.name.Bucket
+	page, err := h.config.Names.Store.ListObjects(current.getListingContext(), bucket,
+		names.ListOptions{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), After: query.Get("after"), Limit: limit})
+	if err != nil {
+		return 0, err
+	}
+	result := client.Page{Objects: make([]client.Object, 0, len(page.Entries)), Prefixes: []string{}}
+	for _, entry := range page.Entries {
+		if entry.IsPrefix {
+			result.Prefixes = append(result.Prefixes, entry.Key)
+		} else {
+			result.Objects = append(result.Objects, describeObject(names.Name{Bucket: bucket, Key: entry.Key}, entry.Object))
+		}
+		if page.IsTruncated {
+			result.NextAfter = entry.Key
+		}
+	}
+	return h.writeJSON(current, http.StatusOK, result), nil
+}
+
+func describeObject(name names.Name, object *names.Object) client.Object {
+	return client.Object{
+		Name: client.Name(name), File: client.File{SHA256: hex.EncodeToString(object.Sha256), Size: object.Size}, ETag: object.EntityTag,
+		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.ModifiedMs).UTC(), ModTime: names.GetModTime(object),
+	}
+}
+
+func (h *Handler) serveMetadata(current exchange) (int, error) {
+	object, err := h.config.Names.Store.Stat(current.ctx, current.name)
+	if err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
+}
+
+func (h *Handler) serveLink(current exchange) (int, error) {
+	seconds, err := current.parseInteger("lifetime_s", int(client.DefaultLinkLifetime.Seconds()), 1, int(client.MaxLinkLifetime.Seconds()))
+	if err != nil {
+		return 0, err
+	}
+	endpoint, err := h.findS3Endpoint(current)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := h.config.Names.Store.Stat(current.ctx, current.name); err != nil {
+		return 0, err
+	}
+	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
+	link := client.Link{URL: h.config.Names.PresignRead(endpoint, current.name, current.credential, now, lifetime), ExpiresAt: now.Add(lifetime)}
+	return h.writeJSON(current, http.StatusOK, link), nil
+}
+
+// findS3Endpoint returns the request's endpoint parameter, or else its host with the S3 port.
+func (h *Handler) findS3Endpoint(current exchange) (*url.URL, error) {
+	if text := current.query.Get("endpoint"); text != "" {
+		endpoint, err := url.Parse(text)
+		if err != nil || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
+			return nil, newRequestError("endpoint is %.200q; expected a URL without a path, such as https://s3.example.org", text)
+		}
+		return endpoint, nil
+	}
+	_, port, err := net.SplitHostPort(h.config.Names.S3Address)
+	if err != nil {
+		return nil, newRequestError("this gateway has no S3 endpoint; start it with --s3-address, or give the URL of another endpoint")
+	}
+	endpoint := &url.URL{Scheme: "http", Host: net.JoinHostPort((&url.URL{Host: current.request.Host}).Hostname(), port)}
+	if current.request.TLS != nil {
+		endpoint.Scheme = "https"
+	}
+	return endpoint, nil
+}

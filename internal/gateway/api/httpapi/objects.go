@@ -1,0 +1,227 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+)
+
+const maxContentTypeBytes = 1024
+
+func (h *Handler) serveObjectRead(current exchange) (status int, err error) {
+	err = h.config.Names.Store.Visit(current.ctx, current.name, func(object *names.Object) (err error) {
+		status, err = h.sendObject(current, object)
+		return err
+	})
+	return status, err
+}
+
+func (h *Handler) sendObject(current exchange, object *names.Object) (int, error) {
+	request, header, entityTag := current.request, current.writer.Header(), `"`+object.EntityTag+`"`
+	validators := httpheader.GetValidators(object)
+	switch validators.EvaluateConditions(request.Header, "") {
+	case http.StatusPreconditionFailed:
+		return 0, newPreconditionError(entityTag)
+	case http.StatusNotModified:
+		header["Etag"], header["Cache-Control"] = []string{entityTag}, current.getCacheControl(object)
+		return h.writeHeader(current, http.StatusNotModified), nil
+	}
+	selected, status, err := current.selectRange(current.getEffectiveRange(validators), object.Size)
+	if err != nil {
+		return 0, err
+	}
+	var body io.WriterTo
+	if request.Method == http.MethodGet && selected.Length > 0 {
+		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
+		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
+		if err != nil {
+			return 0, err
+		}
+		defer content.Close()
+		if content.Length < selected.Length {
+			httpheader.MarkShortened(header)
+		}
+		body, selected.Length = content, content.Length
+	}
+	h.setFileHeaders(header, entityTag, selected.Length)
+	header["Cache-Control"] = current.getCacheControl(object)
+	setObjectHeaders(header, describeObject(current.name, object))
+	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
+		header.Set("Content-Encoding", encoding)
+	}
+	if status == http.StatusPartialContent {
+		header.Set("Content-Range", selected.FormatContentRange(object.Size))
+	}
+	if body == nil {
+		return h.writeHeader(current, status), nil
+	}
+	return h.sendBody(current, status, body), nil
+}
+
+func (e exchange) getCacheControl(object *names.Object) []string {
+	if e.publicBucket != nil {
+		return e.publicBucket.GetCacheControl(object)
+	}
+	// Unlike a hash, a name can get other content.
+	return privateNoCacheValue
+}
+
+func setObjectHeaders(header http.Header, object client.Object) {
+	header.Set("Content-Type", object.ContentType)
+	header.Set("Last-Modified", object.StoredAt.Format(http.TimeFormat))
+	header.Set(client.SHA256Header, object.SHA256)
+	if !object.ModTime.IsZero() {
+		header.Set(client.ModTimeHeader, object.ModTime.Format(time.RFC3339Nano))
+	}
+}
+
+func (h *Handler) serveObjectDeletion(current exchange) (int, error) {
+	if err := h.config.Names.Store.CheckVersion(current.ctx, current.name); err != nil {
+		return 0, err
+	}
+	if err := h.config.Names.Store.Delete(current.ctx, current.name, nil); err != nil {
+		return 0, err
+	}
+	return h.writeHeader(current, http.StatusNoContent), nil
+}
+
+// serveObjectPut takes the content from the body, from a stored file or from another name.
+func (h *Handler) serveObjectPut(current exchange) (int, error) {
+	mayOverwrite, err := strconv.ParseBool(cmp.Or(current.query.Get("overwrite"), "true"))
+	if err != nil {
+		return 0, newRequestError("overwrite is %.40q; expected true or false", current.query.Get("overwrite"))
+	}
+	query := current.query
+	sourceCount := len(query["attach"]) + len(query["copy_from"]) + len(query["move_from"])
+	if sourceCount > 1 || (sourceCount == 1 && current.request.ContentLength != 0) {
+		return 0, newRequestError("expected only one of a body, attach, copy_from and move_from")
+	}
+	isCopy := query.Has("copy_from") || query.Has("move_from")
+	if query.Has("source_sha256") && !isCopy {
+		return 0, newRequestError("source_sha256 needs copy_from or move_from; the header %s checks a body", client.SHA256Header)
+	}
+	if err := h.config.Names.Store.CheckName(current.ctx, current.name); err != nil {
+		return 0, err
+	}
+	if mayOverwrite {
+		if err := h.checkVersionBeforeBody(current); err != nil {
+			return 0, err
+		}
+	}
+	put := h.storeObject
+	if isCopy {
+		put = h.copyObject
+	}
+	object, err := put(current, mayOverwrite)
+	if err != nil {
+		return 0, err
+	}
+	current.writer.Header().Set("Etag", `"`+object.EntityTag+`"`)
+	return h.writeJSON(current, http.StatusOK, describeObject(current.name, object)), nil
+}
+
+// checkVersionBeforeBody discards a body that is on its way before it asks for a repetition. An unread body would reset
+// the connection, and the client might not get the version.
+func (h *Handler) checkVersionBeforeBody(current exchange) error {
+	err := h.config.Names.Store.CheckVersion(current.ctx, current.name)
+	if request := current.request; changeguard.IsVersionError(err) && request.ContentLength != 0 && request.Header["Expect"] == nil {
+		return cmp.Or(h.readBody(current, func(body io.Reader, _ func([32]byte) error) error {
+			_, _ = io.CopyN(io.Discard, body, h.config.MaxFileBytes) // The refusal also fits a body that fails.
+			return nil
+		}), err)
+	}
+	return err
+}
+
+func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Object, error) {
+	request, ctx := current.request, current.ctx
+	attributes, err := parseAttributes(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	received, err := h.receiveContent(current)
+	if err != nil {
+		return nil, err
+	}
+	defer received.Close()
+	attributes.EntityTag = received.EntityTag
+	if mayOverwrite {
+		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, nil)
+	}
+	return h.config.Names.Store.PutUnlessDifferent(ctx, current.name, received.Upload, attributes)
+}
+
+// receiveContent returns the attached file or the body, verified against the request's digests. The caller closes it.
+func (h *Handler) receiveContent(current exchange) (received *names.Received, err error) {
+	request, store := current.request, h.config.Names.Store
+	if current.query.Has("attach") {
+		var hash [32]byte
+		hashText := current.query.Get("attach")
+		if !decodeHash(&hash, hashText) {
+			return nil, newHashError(hashText)
+		}
+		if err := checkChangeHeaders(request.Header, isAttachmentHeader); err != nil {
+			return nil, err
+		}
+		for _, declared := range request.Header[client.SHA256Header] {
+			if !strings.EqualFold(declared, hashText) {
+				return nil, fmt.Errorf("%w: attach is %s; %s is %.100q", httpheader.ErrDigestMismatch, hashText, client.SHA256Header, declared)
+			}
+		}
+		return store.ReceiveStored(current.ctx, hash)
+	}
+	err = h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
+		if received, err = store.Receive(current.ctx, body, request.ContentLength); err != nil {
+			return err
+		}
+		if err = verify(received.SHA256); err != nil {
+			received.Close()
+		}
+		return err
+	})
+	return received, err
+}
+
+func parseAttributes(header http.Header) (attributes names.Attributes, err error) {
+	contentType := header.Get("Content-Type")
+	if len(contentType) > maxContentTypeBytes {
+		return attributes, newRequestError("Content-Type has %d bytes; the limit is %d", len(contentType), maxContentTypeBytes)
+	}
+	var modTime time.Time
+	if text := header.Get(client.ModTimeHeader); text != "" {
+		if modTime, err = time.Parse(time.RFC3339Nano, text); err != nil {
+			return attributes, newRequestError("%s is %.100q; expected a time such as 2024-05-31T12:00:00Z", client.ModTimeHeader, text)
+		}
+	}
+	return names.MakeAttributes(contentType, modTime), nil
+}
+
+// copyObject serves copy_from and move_from.
+func (h *Handler) copyObject(current exchange, mayOverwrite bool) (*names.Object, error) {
+	ctx, store, query := current.ctx, h.config.Names.Store, current.query
+	if err := checkChangeHeaders(current.request.Header, nil); err != nil {
+		return nil, err
+	}
+	if current.request.Header["Content-Type"] != nil {
+		return nil, newRequestError("Content-Type is not supported with copy_from or move_from, which keep the source's attributes")
+	}
+	var source names.Name
+	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")
+	checkSource := func(candidate *names.Object) error {
+		if expected := query.Get("source_sha256"); expected != "" && !strings.EqualFold(hex.EncodeToString(candidate.Sha256), expected) {
+			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, expected)
+		}
+		return nil
+	}
+	return store.Transfer(ctx, source, current.name, names.TransferOptions{IsMove: query.Has("move_from"), MayOverwrite: mayOverwrite, CheckSource: checkSource})
+}

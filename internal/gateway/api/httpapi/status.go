@@ -1,0 +1,58 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const statusTimeout = 5 * time.Second
+
+func (h *Handler) serveStatus(current exchange) (int, error) {
+	ctx, cancel := context.WithTimeout(current.ctx, statusTimeout)
+	defer cancel()
+	shards, err := h.config.Backend.GetShardStatuses(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, summarizeShards(shards)), nil
+}
+
+func summarizeShards(shards []*wire.ShardStatus) client.Status {
+	total := wire.SumShardStatuses(shards)
+	status := client.Status{
+		PeersOnline: total.PeersOnline, PeersKnown: total.PeersKnown,
+		ChurnGroupsOnline: total.ChurnGroupsOnline, ChurnGroupsAccepting: total.ChurnGroupsAccepting, AcceptingUploads: total.IsAcceptingUploads(),
+		FileCount: total.FileCount, StoredBytes: total.FileBytes, VolumeCount: total.VolumeCount,
+		RepairBytesTotal: total.RepairBytesTotal, CompletionBytesTotal: total.CompletionBytesTotal, WrittenBytesTotal: total.WrittenBytesTotal,
+		FilesByReachableCopies: total.FilesByReachableCopies, UnreachableFiles: total.FilesByReachableCopies[0],
+		MaxCountedCopies: total.MaxCountedCopies, OverLimitFiles: total.OverLimitFiles, ActiveTransfers: total.ActiveTransfers,
+	}
+	if total.FileCount > 0 {
+		status.MeanCountedCopies = float64(total.CountedCopies) / float64(total.FileCount)
+	}
+	return status
+}
+
+func (h *Handler) serveCopies(current exchange) (int, error) {
+	fileID, answer, err := h.config.Backend.ListCopies(current.ctx, current.sha256)
+	if err != nil {
+		return 0, err
+	}
+	list := describeCopies(fileID, answer.Copies)
+	list.NameCount = int64(answer.NameCount)
+	return h.writeJSON(current, http.StatusOK, list), nil
+}
+
+func (h *Handler) serveHealth(current exchange) (int, error) {
+	if !h.config.IsReady() {
+		return 0, newError(http.StatusServiceUnavailable, "unavailable", "the gateway is waiting for the cluster's directory or for peers to connect")
+	}
+	if h.isSlow() {
+		return 0, newSlowError(http.StatusServiceUnavailable)
+	}
+	return h.writeJSON(current, http.StatusOK, map[string]string{"status": "ready"}), nil
+}

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+)
+
+func (h *Handler) serveUpload(current exchange) (int, error) {
+	request := current.request
+	if request.ContentLength > h.config.MaxFileBytes {
+		return 0, newError(http.StatusRequestEntityTooLarge, "too_large",
+			"Content-Length is %d; expected at most %d", request.ContentLength, h.config.MaxFileBytes)
+	}
+	var stored StoredFile
+	err := h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
+		stored, err = h.config.Backend.Put(current.ctx, body, request.ContentLength, verify)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	current.hashText = hex.EncodeToString(stored.SHA256[:])
+	current.writer.Header().Set("ETag", current.getEntityTag())
+	status := http.StatusOK
+	if stored.Created {
+		status = http.StatusCreated
+		current.writer.Header().Set("Location", filesPath+"/"+current.hashText)
+	}
+	return h.writeJSON(current, status, client.File{SHA256: current.hashText, Size: stored.Size}), nil
+}
+
+// serveDelete answers 204 for an unknown file too, so that a retry has the same result as the first request.
+func (h *Handler) serveDelete(current exchange) (int, error) {
+	ctx := current.ctx
+	if current.getValidators().EvaluateConditions(current.request.Header, "") != 0 {
+		// 204 would promise that no gateway serves the file, which only a delete establishes.
+		_, err := h.config.Backend.Stat(ctx, current.sha256)
+		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
+	}
+	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
+	err := h.releaseDeletedNames(ctx, current.sha256)
+	if err == nil {
+		err = h.config.Backend.Delete(ctx, current.sha256)
+	}
+	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !changeguard.IsVersionError(err) {
+		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
+	}
+	switch {
+	case errors.Is(err, gateway.ErrDeletePending):
+		current.writer.Header().Set("Retry-After", retryAfterSeconds)
+		message := h.redactor.RedactError(h.config.Logger, current.requestID, err, true)
+		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%s", message)), nil
+	case err != nil && !errors.Is(err, gateway.ErrNotFound):
+		return 0, err
+	}
+	return h.writeHeader(current, http.StatusNoContent), nil
+}
+
+// releaseDeletedNames precedes a delete by hash, because a refusal for names is final for the request's idempotency key.
+// It fails only if a deleted name's reference was found and remains.
+func (h *Handler) releaseDeletedNames(ctx context.Context, sha256 [32]byte) error {
+	// lookupTimeout is the delay that the lookup adds to a delete while its shard is unavailable.
+	const lookupTimeout = time.Second
+	if h.config.Names == nil {
+		return nil
+	}
+	lookupContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	if _, answer, _ := h.config.Backend.ListCopies(lookupContext, sha256); answer.GetNameCount() == 0 {
+		return nil
+	}
+	if isFound, err := h.config.Names.Store.ReleaseFile(ctx, sha256); isFound {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+// Package httpserver is the gateway's HTTP server: net/http, with a cheaper loop for HTTP/1.1 reads.
+//
+// net/http accepts every connection, and serves HTTP/2, request bodies and every invalid request. When it has parsed a
+// plain GET or HEAD, a readLoop hijacks the connection and serves such requests with the same handler. At the first
+// other request, the loop returns the connection to net/http with that request's bytes unread. Both use the parser of
+// net/http. journal/http-server.md has the alternatives and their costs.
+//
+// In a readLoop, a handler cannot hijack the connection or send trailers or a 1xx status, its Content-Type is not
+// guessed, its request's context has no values, and it must not overwrite an element of a request header's values.
+package httpserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+)
+
+const (
+	defaultHeaderTimeout  = 15 * time.Second
+	defaultIdleTimeout    = 2 * time.Minute
+	defaultMaxConnections = 16384
+	// maxFrameBytes bounds the buffer that the first bytes of an HTTP/2 frame allocate.
+	maxFrameBytes = 16 << 10
+)
+
+// Config configures a Server.
+type Config struct {
+	// Handler sets its own deadlines for the bodies of requests and responses.
+	Handler http.Handler
+	// TLS, if not nil, enables HTTPS and HTTP/2.
+	TLS *tls.Config
+	// HeaderTimeout is the time that a client has for a request's header. The default is 15 s.
+	HeaderTimeout time.Duration
+	// IdleTimeout is the time after which a connection without a request is closed. The default is 2 minutes.
+	IdleTimeout time.Duration
+	// MaxConnections bounds the open connections. The default is 16,384, or 40% of the file descriptor limit if that is less.
+	MaxConnections int
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Server serves one listener.
+type Server struct {
+	handler     http.Handler
+	standard    *http.Server
+	returned    *returnListener
+	loops       sync.WaitGroup
+	tlsConfig   *tls.Config
+	connections connectionTable
+	// headerBytes is headerMeter.sharedBytes.
+	headerBytes atomic.Int64
+	// draining ends when Shutdown begins, and closed when it stops waiting for requests.
+	draining, closed          context.Context
+	startDraining, closeLoops context.CancelFunc
+}
+
+// connKey is the context key of a request's connection.
+type connKey struct{}
+
+// New returns a Server.
+func New(config Config) *Server {
+	s := &Server{handler: config.Handler, returned: newReturnListener()}
+	s.draining, s.startDraining = context.WithCancel(context.Background())
+	s.closed, s.closeLoops = context.WithCancel(context.Background())
+	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
+	s.standard = &http.Server{
+		Handler:           http.HandlerFunc(s.dispatchRequest),
+		TLSConfig:         config.TLS.Clone(),
+		ReadHeaderTimeout: cmp.Or(config.HeaderTimeout, defaultHeaderTimeout),
+		IdleTimeout:       cmp.Or(config.IdleTimeout, defaultIdleTimeout),
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
+		ConnState:         trackState,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			connection := changeguard.Connection{Socket: getEntry(conn).socket}
+			if secure, isHTTP2 := conn.(*tls.Conn); isHTTP2 {
+				connection.ProcessedBytes = &secure.NetConn().(*coalescingConn).processedBytes
+			}
+			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr()), connection)
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
+	}
+	if config.TLS != nil {
+		s.standard.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+		s.tlsConfig = s.standard.TLSConfig.Clone()
+	}
+	return s
+}
+
+// Serve closes listener and returns nil when Shutdown begins. It may be called once.
+func (s *Server) Serve(listener net.Listener) error {
+	s.returned.address = listener.Addr()
+	var accepting sync.WaitGroup
+	accepting.Go(func() { _ = s.standard.Serve(s.returned) }) // It fails only when it is closed.
+	defer accepting.Wait()
+	defer s.returned.Close()
+	if err := s.standard.Serve(limitingListener{listener, s}); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown closes idle connections and waits for running requests. If ctx ends first, it closes their connections and
+// returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.closeLoops()
+	s.startDraining()
+	if err := s.standard.Shutdown(ctx); err != nil {
+		_ = s.standard.Close() // It reports only errors of listeners, which Shutdown has closed.
+		return err
+	}
+	drained := make(chan struct{})
+	go func() { s.loops.Wait(); close(drained) }()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Request) {
+	accepted := request.Context().Value(connKey{}).(net.Conn)
+	// net/http reports this state only if a read was needed for the header.
+	trackState(accepted, http.StateActive)
+	if !isPlainRead(request) {
+		entry := getEntry(accepted)
+		entry.beginRequest()
+		defer entry.endRequest()
+		s.serveWithinLimit(writer, request)
+		return
+	}
+	// net/http's Shutdown waits for this connection until it is hijacked, so Add precedes Wait.
+	s.loops.Add(1)
+	defer s.loops.Done()
+	conn, buffers, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	newReadLoop(s, conn, buffers).serveRequests(request)
+}
+
+// isPlainRead reports whether a request needs nothing from the server but its response.
+func isPlainRead(request *http.Request) bool {
+	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Proto == "HTTP/1.1" &&
+		request.ContentLength == 0 && request.Header["Expect"] == nil &&
+		!slices.ContainsFunc(request.Header["Connection"], func(value string) bool { return !strings.EqualFold(value, "keep-alive") })
+}

@@ -1,0 +1,56 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+)
+
+// interimInterval is just below the 60 s for which boto3 and the aws CLI wait for a byte. Proxies handle interim
+// responses badly, so only a request that would soon fail without them gets any.
+const interimInterval = 50 * time.Second
+
+// proxyHeaders are those by which a proxy shows itself.
+var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+// startInterimResponses keeps a client from timing out while a response is verified or an upload is stored. The caller
+// must not use the response until it has called stop.
+func (e *exchange) startInterimResponses() (stop func()) {
+	if !e.acceptsInterimResponses() {
+		return func() {}
+	}
+	return syncutil.StartPeriodic(interimInterval, e.sendInterimResponse)
+}
+
+// acceptsInterimResponses excludes other programs, because older Go clients accept only five.
+func (e *exchange) acceptsInterimResponses() bool {
+	userAgent := e.request.UserAgent()
+	return e.request.Proto == "HTTP/1.1" && (strings.HasPrefix(userAgent, "aws-cli/") || strings.Contains(userAgent, "Botocore/")) &&
+		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return e.request.Header[name] != nil }) && e.isUnalteredRequest()
+}
+
+// sendInterimResponse uses status 100 because Python takes any other for the final one. It has the pending header, whose
+// Cache-Control keeps nginx, which takes even this for the final one, from caching what follows.
+func (e *exchange) sendInterimResponse() {
+	e.hasSentInterim = true
+	e.writer.WriteHeader(http.StatusContinue)
+}
+
+// isUnalteredRequest reports whether a signature shows that no proxy has changed what the request asks for. After an interim
+// response nginx passes on the answer to its own request, from which a cache may have removed the range, or added one.
+func (e *exchange) isUnalteredRequest() bool {
+	// A presigned URL does not cover the headers that its client sends.
+	if e.signature == nil || e.signature.isPresigned {
+		return false
+	}
+	signed := strings.Split(e.signature.signedHeaders, ";")
+	for name := range e.request.Header {
+		if (name == "Range" || strings.HasPrefix(name, "If-")) && !slices.Contains(signed, strings.ToLower(name)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,177 @@
+package s3api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+)
+
+// Header values that all responses share. They are never modified.
+var (
+	noSniffValue     = []string{"nosniff"}
+	sandboxValue     = []string{"sandbox"}
+	aes256Value      = []string{"AES256"}
+	bytesValue       = []string{"bytes"}
+	defaultTypeValue = []string{"binary/octet-stream"}
+)
+
+// responseOverrides maps query parameters to the content headers that are stored with an object.
+var responseOverrides = map[string]string{
+	"response-cache-control":       "Cache-Control",
+	"response-content-disposition": "Content-Disposition",
+	"response-content-encoding":    "Content-Encoding",
+	"response-content-language":    "Content-Language",
+	"response-content-type":        "Content-Type",
+	"response-expires":             "Expires",
+}
+
+// isPassiveType reports whether a browser shows a Content-Type in a viewer that runs no script on the origin. Those
+// viewers fail in a sandbox. A comma would start a second type, and any subtype with "+" can be XML.
+func isPassiveType(contentType string) bool {
+	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
+	return !strings.ContainsAny(contentType, ",+") &&
+		(strings.HasPrefix(mediaType, "video/") || strings.HasPrefix(mediaType, "audio/") || mediaType == "application/pdf")
+}
+
+func newConditionError(object *names.Object) error {
+	return newError(codePreconditionFailed, "the request's condition is false for ETag %q", object.EntityTag)
+}
+
+// selection is the part of an object that a response describes.
+type selection struct {
+	httpheader.Range
+	status int
+}
+
+func (e *exchange) selectBytes(object *names.Object) (selected selection, err error) {
+	header, validators := e.request.Header, httpheader.GetValidators(object)
+	if status := validators.EvaluateConditions(header, ""); status == http.StatusPreconditionFailed {
+		return selected, newConditionError(object)
+	} else if status != 0 {
+		return selection{status: status}, nil
+	}
+	if e.query.Has("partNumber") {
+		if header.Get("Range") != "" {
+			return selected, newError(codeInvalidRequest, "the request has both Range and partNumber")
+		}
+		return e.selectPart(object)
+	}
+	rangeHeader := validators.GetEffectiveRange(header)
+	selected.Range, selected.status = httpheader.SelectRange(rangeHeader, object.Size)
+	if selected.status == http.StatusRequestedRangeNotSatisfiable {
+		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
+		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)
+	}
+	return selected, nil
+}
+
+func (e *exchange) selectPart(object *names.Object) (selection, error) {
+	partNumber, err := e.parsePartNumber()
+	if err != nil {
+		return selection{}, err
+	}
+	sizes := object.PartSizes
+	if len(sizes) == 0 {
+		sizes = []int64{object.Size}
+	}
+	if partNumber > len(sizes) || (sizes[partNumber-1] == 0 && object.Size > 0) {
+		return selection{}, newError(codeInvalidPartNumber, "part %d is empty or absent; the object has %d parts", partNumber, len(sizes))
+	}
+	selected := selection{httpheader.Range{Length: sizes[partNumber-1]}, http.StatusPartialContent}
+	for _, size := range sizes[:partNumber-1] {
+		selected.Offset += size
+	}
+	if object.Size == 0 {
+		selected.status = http.StatusOK
+	}
+	return selected, nil
+}
+
+// getObject answers GET and HEAD.
+func (h *Handler) getObject(e *exchange) error {
+	for parameter := range e.query {
+		if e.signature == nil && responseOverrides[parameter] != "" {
+			return newError(codeInvalidRequest, "%s needs a signed request", parameter)
+		}
+	}
+	return h.Names.Visit(e.ctx, e.name, func(object *names.Object) error {
+		selected, err := e.selectBytes(object)
+		if err != nil {
+			return err
+		}
+		var content *gateway.Content
+		if e.request.Method == http.MethodGet && selected.Length > 0 {
+			isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
+			stop := e.startInterimResponses()
+			content, err = h.Files.ReadRange(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
+			if stop(); err != nil {
+				return err
+			}
+			defer content.Close()
+			if content.Length < selected.Length {
+				httpheader.MarkShortened(e.writer.Header())
+			}
+			selected.Length = content.Length
+		}
+		e.setObjectHeaders(object, selected)
+		if content == nil {
+			return e.writeEmpty(selected.status)
+		}
+		e.setStatus(selected.status)
+		e.writer.WriteHeader(selected.status)
+		// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
+		if _, err := content.WriteTo(e.newBodyWriter()); err != nil {
+			h.Logger.Debug("S3 response body interrupted", "error", err)
+		}
+		return nil
+	})
+}
+
+func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
+	header := e.writer.Header()
+	header["Content-Type"] = defaultTypeValue
+	delete(header, "Cache-Control")
+	for _, stored := range object.Headers {
+		header[stored.Name] = []string{string(stored.Value)}
+	}
+	for parameter, values := range e.query {
+		if name := responseOverrides[parameter]; name != "" && values[0] != "" {
+			header[name] = values[:1]
+		}
+	}
+	if e.publicBucket != nil {
+		header["Cache-Control"] = e.publicBucket.GetCacheControl(object)
+	}
+	restrictCaching(header, e.signature)
+	values := []string{
+		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),
+		strconv.FormatInt(selected.Length, 10), hex.EncodeToString(object.Sha256),
+	}
+	header["Etag"], header["Last-Modified"], header["Content-Length"] = values[0:1:1], values[1:2:2], values[2:3:3]
+	header["X-Holdfast-Sha256"], header["Accept-Ranges"], header["X-Content-Type-Options"] = values[3:4:4], bytesValue, noSniffValue
+	if !isPassiveType(header["Content-Type"][0]) {
+		header["Content-Security-Policy"] = sandboxValue
+	}
+	if selected.status == http.StatusPartialContent {
+		header.Set("Content-Range", selected.FormatContentRange(object.Size))
+	}
+	if len(object.PartSizes) > 0 && e.query.Has("partNumber") {
+		header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(object.PartSizes)))
+	}
+	if selected.Length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+		setChecksumHeaders(header, object)
+	}
+}
+
+func (h *Handler) getObjectTagging(e *exchange) error {
+	if _, err := h.Names.Stat(e.ctx, e.name); err != nil {
+		return err
+	}
+	return e.writeXML("Tagging", struct{ TagSet struct{} }{})
+}

@@ -1,0 +1,114 @@
+// Package auth checks clients' credentials against the cluster's directory. The HTTP and S3 endpoints share it.
+package auth
+
+import (
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+var (
+	// ErrNotReady means that the credential cannot be checked, because no directory is confirmed yet, or a newer one may have it.
+	ErrNotReady = errors.New("this gateway has not confirmed the cluster's credentials")
+	// ErrNoToken means that a request has no bearer token.
+	ErrNoToken = errors.New("the request needs the header 'Authorization: Bearer TOKEN'")
+	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.
+	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
+)
+
+// Keyring holds the credentials of the latest directory. It is safe for concurrent use, and the check of a known
+// access key takes no lock and derives no key.
+type Keyring struct {
+	authority   *identity.Authority
+	credentials atomic.Pointer[map[string]*Credential]
+	// unconfirmedCredentials apply while credentials is nil.
+	unconfirmedCredentials atomic.Pointer[map[string]*Credential]
+	// ConfirmAbsence, if set before the first check, reports whether the cluster lacks an access key that the directory
+	// lacks. It may block.
+	ConfirmAbsence func(accessKey string) bool
+}
+
+// NewKeyring returns a Keyring that fails with ErrNotReady until SetDirectory is called.
+func NewKeyring(authority *identity.Authority) *Keyring { return &Keyring{authority: authority} }
+
+// SetDirectory replaces all credentials with those of directory.
+func (k *Keyring) SetDirectory(directory *wire.Directory) {
+	k.credentials.Store(k.deriveCredentials(directory, false))
+}
+
+// SetUnconfirmedDirectory accepts the credentials of directory, which may be nil, for reads until SetDirectory is called.
+// The directory may lack newer credentials, so those still fail with ErrNotReady.
+func (k *Keyring) SetUnconfirmedDirectory(directory *wire.Directory) {
+	k.unconfirmedCredentials.Store(k.deriveCredentials(directory, true))
+}
+
+// HasCredentials reports whether any request can be authenticated.
+func (k *Keyring) HasCredentials() bool {
+	unconfirmed := k.unconfirmedCredentials.Load()
+	return k.credentials.Load() != nil || unconfirmed != nil && len(*unconfirmed) > 0
+}
+
+func (k *Keyring) deriveCredentials(directory *wire.Directory, isUnconfirmed bool) *map[string]*Credential {
+	credentials := make(map[string]*Credential, len(directory.GetCredentials()))
+	for _, entry := range directory.GetCredentials() {
+		credentials[entry.AccessKey] = DeriveCredential(k.authority, entry)
+		credentials[entry.AccessKey].isUnconfirmed = isUnconfirmed
+	}
+	return &credentials
+}
+
+// FindCredential returns the credential with an access key. It authenticates nothing: the caller must verify a
+// signature made with the result's SecretKey.
+func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
+	credentials := k.credentials.Load()
+	if credentials == nil {
+		if unconfirmed := k.unconfirmedCredentials.Load(); unconfirmed != nil && (*unconfirmed)[accessKey] != nil {
+			return (*unconfirmed)[accessKey], nil
+		}
+		return nil, ErrNotReady
+	}
+	if credential := (*credentials)[accessKey]; credential != nil {
+		return credential, nil
+	}
+	if k.ConfirmAbsence == nil || k.ConfirmAbsence(accessKey) {
+		return nil, ErrInvalidCredential
+	}
+	// A newer directory may have arrived during ConfirmAbsence.
+	if credential := (*k.credentials.Load())[accessKey]; credential != nil {
+		return credential, nil
+	}
+	return nil, ErrNotReady
+}
+
+// VerifyBearer is AuthenticateBearer for data of the whole cluster, for which a credential that is limited to buckets
+// is invalid.
+func (k *Keyring) VerifyBearer(authorization string) (*Credential, error) {
+	credential, err := k.AuthenticateBearer(authorization)
+	if err == nil && credential.IsBucketLimited() {
+		return nil, fmt.Errorf("%w for data of the whole cluster: %w", ErrInvalidCredential, credential.CheckCluster())
+	}
+	return credential, err
+}
+
+// AuthenticateBearer returns the credential of the bearer token in the value of an Authorization header. The caller
+// must check its limits. The time taken does not depend on the token's secret part; the access key is not a secret.
+func (k *Keyring) AuthenticateBearer(authorization string) (*Credential, error) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, ErrNoToken
+	}
+	token = strings.TrimLeft(token, " ")
+	credential, err := k.FindCredential(token[:max(strings.LastIndexByte(token, '.'), 0)])
+	if err != nil {
+		return nil, err
+	}
+	if subtle.ConstantTimeCompare([]byte(token), credential.token) != 1 {
+		return nil, ErrInvalidCredential
+	}
+	return credential, nil
+}

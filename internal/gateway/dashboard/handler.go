@@ -1,0 +1,226 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+)
+
+const (
+	pathPrefix = "/dashboard"
+	// requestTimeout bounds the wait for data, and then the transfer of the response.
+	requestTimeout  = 20 * time.Second
+	defaultPageSize = 100
+	maxPageSize     = 100_000
+	// contentSecurityPolicy allows no inline code, no other origin, no form submission and no HTML parsed from strings.
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// assetTypes does not depend on the system's media types, which on Windows can be wrong for scripts.
+var assetTypes = map[string]string{
+	"html": "text/html; charset=utf-8", "js": "text/javascript; charset=utf-8", "css": "text/css; charset=utf-8", "svg": "image/svg+xml",
+}
+
+// apiError is the body of a failed request, in the form that the HTTP API uses.
+type apiError struct {
+	status  int
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *apiError) Error() string { return e.Message }
+
+// Wrap returns a handler that serves /dashboard/ and passes other requests to next. The page holds no data and needs no
+// token; every path under /dashboard/api/ needs one.
+func (d *Dashboard) Wrap(next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /dashboard/{$}", serveAsset)
+	mux.HandleFunc("GET /dashboard/{name}", serveAsset)
+	mux.Handle("GET /dashboard/api/overview", d.serveJSON(d.getOverview))
+	mux.Handle("GET /dashboard/api/reads", d.serveJSON(d.getReads))
+	mux.Handle("GET /dashboard/api/risks", d.serveJSON(d.getRisks))
+	mux.Handle("GET /dashboard/api/online", d.serveJSON(d.getOnlineChart))
+	mux.Handle("GET /dashboard/api/repair", d.serveJSON(d.getRepairChart))
+	mux.Handle("GET /dashboard/api/peers", d.serveJSON(d.listPeers))
+	mux.Handle("GET /dashboard/api/peers/{id}", d.serveJSON(d.getUptime))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; path != pathPrefix && !strings.HasPrefix(path, pathPrefix+"/") {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		// Only writers without a connection refuse deadlines.
+		controller := http.NewResponseController(writer)
+		_ = controller.SetWriteDeadline(time.Now().Add(2 * requestTimeout))
+		if request.ContentLength != 0 {
+			_ = controller.SetReadDeadline(time.Now().Add(requestTimeout))
+		}
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		header.Set("Cross-Origin-Resource-Policy", "same-origin")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-store")
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+func serveAsset(writer http.ResponseWriter, request *http.Request) {
+	name := cmp.Or(request.PathValue("name"), "index.html")
+	content, err := assets.ReadFile("assets/" + name)
+	if err != nil {
+		http.NotFound(writer, request)
+		return
+	}
+	_, extension, _ := strings.Cut(name, ".")
+	writer.Header().Set("Content-Type", assetTypes[extension])
+	_, _ = writer.Write(content) // A failure means that the client left.
+}
+
+func (d *Dashboard) serveJSON(getBody func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		var body any
+		err := d.authenticateRequest(request)
+		if err == nil {
+			body, err = getBody(request.WithContext(ctx))
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			failure := &apiError{http.StatusServiceUnavailable, "unavailable", err.Error()}
+			if errors.As(err, &failure) && failure.status == http.StatusUnauthorized {
+				writer.Header().Set("WWW-Authenticate", "Bearer")
+			}
+			writer.WriteHeader(failure.status)
+			body = failure
+		}
+		if err := json.NewEncoder(writer).Encode(body); err != nil {
+			d.config.Logger.Debug("dashboard response failed", "path", request.URL.Path, "error", err)
+		}
+	}
+}
+
+func (d *Dashboard) authenticateRequest(request *http.Request) error {
+	_, err := d.config.Keyring.VerifyBearer(request.Header.Get("Authorization"))
+	if errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential) {
+		return &apiError{http.StatusUnauthorized, "unauthorized", err.Error()}
+	}
+	return err
+}
+
+func newParameterError(name, value, expected string) error {
+	return &apiError{http.StatusBadRequest, "invalid_parameter", fmt.Sprintf("%s is %.50q; expected %s", name, value, expected)}
+}
+
+// parseChoice returns a query parameter that must be a key of choices.
+func parseChoice[Value any](request *http.Request, name, defaultKey string, choices map[string]Value) (string, error) {
+	key := cmp.Or(strings.ToLower(request.URL.Query().Get(name)), defaultKey)
+	if _, ok := choices[key]; !ok && key != defaultKey {
+		return "", newParameterError(name, key, "one of "+strings.Join(slices.Sorted(maps.Keys(choices)), ", "))
+	}
+	return key, nil
+}
+
+func parseCount(request *http.Request, name string, defaultCount, maxCount int) (int, error) {
+	text := cmp.Or(request.URL.Query().Get(name), strconv.Itoa(defaultCount))
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 0 || count > maxCount {
+		return 0, newParameterError(name, text, fmt.Sprintf("0 to %d", maxCount))
+	}
+	return count, nil
+}
+
+func (d *Dashboard) getOverview(request *http.Request) (any, error) {
+	current, err := d.snapshot.getValue(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return &current.overview, nil
+}
+
+func (d *Dashboard) getRepairChart(request *http.Request) (any, error) {
+	span, err := parseChoice(request, "range", "24h", rangeSeconds)
+	if err != nil {
+		return nil, err
+	}
+	samples := d.samples.listSamples()
+	// Without the catalog, the chart ends at the last sample.
+	if current, err := d.snapshot.getValue(request.Context()); err == nil && len(current.overview.MissingShards) == 0 {
+		samples = d.samples.listCurrentSamples(current.shards)
+	}
+	return chartRepair(samples, rangeSeconds[span]), nil
+}
+
+func (d *Dashboard) getOnlineChart(request *http.Request) (any, error) {
+	span, rangeErr := parseChoice(request, "range", "24h", rangeSeconds)
+	grouping, groupErr := parseChoice(request, "group", "churn_group", groupings)
+	if err := cmp.Or(rangeErr, groupErr); err != nil {
+		return nil, err
+	}
+	current, uptime, err := d.getSnapshotAndHistory(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return memoize(&uptime.charts, [2]string{span, grouping}, func() OnlineChart {
+		return uptime.chartOnline(current.peers, groupings[grouping], rangeSeconds[span])
+	}), nil
+}
+
+func (d *Dashboard) listPeers(request *http.Request) (any, error) {
+	current, err := d.snapshot.getValue(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	query := peerQuery{search: request.URL.Query().Get("search")}
+	var errs [4]error
+	query.state, errs[0] = parseChoice(request, "state", "", current.overview.PeersByState)
+	query.order, errs[1] = parseChoice(request, "sort", "name", peerOrders)
+	query.offset, errs[2] = parseCount(request, "offset", 0, math.MaxInt32)
+	query.limit, errs[3] = parseCount(request, "limit", defaultPageSize, maxPageSize)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return nil, err
+	}
+	return current.findPeers(query), nil
+}
+
+func (d *Dashboard) getUptime(request *http.Request) (any, error) {
+	peerID, err := strconv.ParseUint(request.PathValue("id"), 16, 64)
+	if err != nil {
+		return nil, newParameterError("peer ID", request.PathValue("id"), "16 hexadecimal digits")
+	}
+	current, uptime, err := d.getSnapshotAndHistory(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	peer := current.peersByID[peerID]
+	if peer == nil {
+		return nil, &apiError{http.StatusNotFound, "not_found", "no peer has the ID " + formatID(peerID)}
+	}
+	return uptime.chartUptime(peer), nil
+}
+
+func (d *Dashboard) getSnapshotAndHistory(ctx context.Context) (*snapshot, *history, error) {
+	current, err := d.snapshot.getValue(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	uptime, err := d.history.getValue(ctx)
+	return current, uptime, err
+}

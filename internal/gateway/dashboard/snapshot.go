@@ -1,0 +1,198 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const undeclaredLabel = "undeclared"
+
+// Peer is one row of the peer table.
+type Peer struct {
+	ID         string `json:"peer_id"`
+	Name       string `json:"name"`
+	State      string `json:"state"`
+	ChurnGroup string `json:"churn_group"`
+	TimeZone   string `json:"time_zone"`
+	Network    string `json:"network"`
+	// Availability is the forecast fraction of time for which the peer is online.
+	Availability float32 `json:"availability"`
+	QuotaBytes   int64   `json:"quota_bytes"`
+	StoredBytes  int64   `json:"stored_bytes"`
+	ReadCount    int64   `json:"read_count"`
+	ReadBytes    int64   `json:"read_bytes"`
+	// UplinkBytesPerSecond is the lower of the declared and the measured rate, or 0 if neither is known.
+	UplinkBytesPerSecond int64 `json:"uplink_bytes_per_second"`
+	// LacksShards means that StoredBytes may be too low, and LacksGateways the same for the reads.
+	LacksShards   bool `json:"lacks_shards,omitempty"`
+	LacksGateways bool `json:"lacks_gateways,omitempty"`
+
+	id uint64
+	// searchText is the lower-case text that a search matches.
+	searchText string
+}
+
+// snapshot is the cluster's state at one time. Only its memoized results change after loadSnapshot.
+type snapshot struct {
+	// peers is sorted by name.
+	peers         []*Peer
+	peersByID     map[uint64]*Peer
+	overview      Overview
+	volumesAtRisk []*wire.VolumeAtRisk
+	volunteers    []Volunteer
+	// shards has nil for each that did not answer.
+	shards []*wire.ShardUsage
+	// orders memoizes the peers in each sort order.
+	orders sync.Map
+}
+
+func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snapshot, error) {
+	directory := d.config.Cluster.GetDirectory()
+	if directory == nil {
+		return nil, errNoDirectory
+	}
+	var group sync.WaitGroup
+	var shards []*wire.ShardUsage
+	var shardErrors []error
+	group.Go(func() { shards, shardErrors = d.fetchShards(ctx, directory, false) })
+	reads, readsErr := &peerReads{}, error(nil)
+	if includesReads {
+		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
+	}
+	coordinators := directory.ListCoordinators()
+	var missingCoordinatorCount atomic.Int32
+	for _, address := range coordinators {
+		group.Go(func() {
+			if _, err := call(ctx, wire.ReadRosterPage, d.config.GetCoordinator(address), &wire.RosterPageRequest{}); err != nil {
+				missingCoordinatorCount.Add(1)
+			}
+		})
+	}
+	s := &snapshot{}
+	err := d.tryCoordinators(func(coordinator link.Caller) error { return s.readRoster(ctx, coordinator) })
+	group.Wait()
+	if err != nil {
+		return nil, fmt.Errorf("no coordinator returned the peer table: %w", err)
+	}
+	if readsErr != nil {
+		return nil, readsErr
+	}
+	for _, peerID := range directory.RevokedPeerIds {
+		if peer := s.peersByID[peerID]; peer != nil {
+			peer.State = "revoked"
+		}
+	}
+	for index, err := range shardErrors {
+		if err != nil {
+			s.overview.MissingShards = append(s.overview.MissingShards, index)
+		}
+	}
+	s.shards, s.overview.MissingGateways = shards, reads.missingGateways
+	s.overview.CoordinatorCount, s.overview.MissingCoordinatorCount = len(coordinators), int(missingCoordinatorCount.Load())
+	s.addLoad(shards, reads)
+	s.summarize(directory, shards, d.samples.listSamples())
+	return s, nil
+}
+
+func (s *snapshot) readRoster(ctx context.Context, coordinator link.Caller) error {
+	s.peers, s.peersByID = nil, map[uint64]*Peer{}
+	for index, hasMore := 0, true; hasMore; {
+		page, err := call(ctx, wire.ReadRosterPage, coordinator, &wire.RosterPageRequest{StartIndex: uint32(index)})
+		if err != nil {
+			return err
+		}
+		for _, row := range page.Rows {
+			// A roster that is rebuilt between two pages can repeat a row.
+			if s.peersByID[row.PeerId] == nil {
+				peer := convertRow(row)
+				s.peers, s.peersByID[row.PeerId] = append(s.peers, peer), peer
+			}
+		}
+		index, hasMore, s.overview.TimeMs = index+len(page.Rows), page.HasMore, page.PolicyMs
+	}
+	slices.SortFunc(s.peers, func(a, b *Peer) int { return strings.Compare(a.searchText, b.searchText) })
+	return nil
+}
+
+func convertRow(row *wire.RosterRow) *Peer {
+	peer := &Peer{
+		id: row.PeerId, ID: formatID(row.PeerId), State: row.State, ChurnGroup: row.ChurnGroup, TimeZone: undeclaredLabel,
+		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),
+	}
+	declared, measured := row.Spec.GetUplinkBytesPerSecond(), row.Spec.GetMeasuredUplinkBytesPerSecond()
+	peer.UplinkBytesPerSecond = min(cmp.Or(declared, measured), cmp.Or(measured, declared))
+	peer.Name = cmp.Or(row.Spec.GetName(), peer.ID)
+	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
+		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")
+	}
+	peer.searchText = strings.ToLower(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network}, "\n"))
+	return peer
+}
+
+func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// addLoad adds the stored bytes and reads to the peers. Elements of shards that did not answer are nil.
+func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
+	for _, shard := range shards {
+		for peerID, storedBytes := range shard.GetStoredBytes() {
+			if peer := s.peersByID[peerID]; peer != nil {
+				peer.StoredBytes += storedBytes
+			}
+		}
+	}
+	for _, peer := range s.peers {
+		peer.ReadCount, peer.ReadBytes = reads.counts[peer.id], reads.bytes[peer.id]
+		peer.LacksShards, peer.LacksGateways = len(s.overview.MissingShards) > 0, len(reads.missingGateways) > 0
+	}
+}
+
+// peerOrders compares peers by each value of the sort parameter. Numbers descend, and ties keep the order of names.
+var peerOrders = map[string]func(a, b *Peer) int{
+	"name":         func(_, _ *Peer) int { return 0 },
+	"availability": func(a, b *Peer) int { return cmp.Compare(b.Availability, a.Availability) },
+	"stored_bytes": func(a, b *Peer) int { return cmp.Compare(b.StoredBytes, a.StoredBytes) },
+	"read_count":   func(a, b *Peer) int { return cmp.Compare(b.ReadCount, a.ReadCount) },
+}
+
+// PeerPage is a page of the peers that match a search.
+type PeerPage struct {
+	MatchCount int     `json:"match_count"`
+	Peers      []*Peer `json:"peers"`
+	// IsComplete is false when a shard or gateway did not answer, so that stored bytes or reads are too low.
+	IsComplete bool `json:"is_complete"`
+}
+
+type peerQuery struct {
+	search, state, order string
+	offset, limit        int
+}
+
+func (s *snapshot) findPeers(query peerQuery) PeerPage {
+	sorted := memoize(&s.orders, query.order, func() []*Peer { return slices.SortedStableFunc(slices.Values(s.peers), peerOrders[query.order]) })
+	page := PeerPage{Peers: []*Peer{}, IsComplete: len(s.overview.MissingShards)+len(s.overview.MissingGateways) == 0}
+	search := strings.ToLower(strings.TrimSpace(query.search))
+	for _, peer := range sorted {
+		if (query.state == "" || peer.State == query.state) && strings.Contains(peer.searchText, search) {
+			if page.MatchCount >= query.offset && len(page.Peers) < query.limit {
+				page.Peers = append(page.Peers, peer)
+			}
+			page.MatchCount++
+		}
+	}
+	return page
+}
+
+// memoize returns the result of compute, which runs once per key of results.
+func memoize[Value any](results *sync.Map, key any, compute func() Value) Value {
+	getResult, _ := results.LoadOrStore(key, sync.OnceValue(compute))
+	return getResult.(func() Value)()
+}

@@ -1,0 +1,66 @@
+package gatewayd
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
+	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// endpoint is an HTTP server with its listener.
+type endpoint struct {
+	server   *httpserver.Server
+	listener net.Listener
+}
+
+func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
+	return endpoint{httpserver.New(httpserver.Config{Handler: handler, TLS: tlsConfig, Logger: d.config.Logger}), listener}
+}
+
+// newHTTPHandler returns the handler of the HTTP API and the dashboard.
+func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) http.Handler {
+	d.peers.RegisterMetrics(metrics)
+	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
+		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isServing, Metrics: metrics,
+		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
+		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
+		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress),
+	}))
+}
+
+func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *dashboard.Dashboard {
+	getState := func() *wire.GatewayStatus {
+		return &wire.GatewayStatus{IsReady: d.isReady.Load(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
+	}
+	return dashboard.New(dashboard.Config{
+		Cluster: d.cluster, GetGateway: d.getGateway, GetCoordinator: func(address string) link.Caller { return d.pool.Get(address) },
+		Keyring: d.keyring, GetReadTotals: files.GetReadTotals, GetState: getState,
+		SamplesPath: filepath.Join(d.config.DataDirectory, "samples.json"), Logger: d.config.Logger,
+	})
+}
+
+func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer) http.Handler {
+	return s3api.NewHandler(s3api.Config{
+		Names: d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,
+		Metrics: metrics, Logger: d.config.Logger,
+	})
+}
+
+func (e endpoint) serve() error {
+	if err := e.server.Serve(e.listener); err != nil {
+		return fmt.Errorf("serve HTTP address: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,21 @@
+package hub
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+func TestUnconfirmedRevocationLetsPeerRetry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, longHeartbeat)
+	g, alice := c.gateways[0], c.newPeer("alice")
+	var isConfirmed atomic.Bool
+	g.stop()
+	g.isConfirmed, c.directory.RevokedPeerIds = isConfirmed.Load, []uint64{alice.id}
+	c.startGateway(g)
+	alice.sendHello(g.proxy, link.CodeUnavailable)
+	isConfirmed.Store(true)
+	waitForClose(t, alice.sendHello(g.proxy, link.CodeDenied))
+}

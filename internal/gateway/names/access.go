@@ -1,0 +1,110 @@
+package names
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// checkBucketAccess returns auth.ErrForbidden if ctx has an actor whose credential lacks bucket.
+func checkBucketAccess(ctx context.Context, bucket string) error {
+	if actor := auth.GetActor(ctx); actor != nil {
+		return actor.CheckBucket(bucket)
+	}
+	return nil
+}
+
+// checkChangeAccess returns auth.ErrForbidden if ctx has an actor whose credential allows no change of that kind and bucket.
+func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
+	switch actor := auth.GetActor(ctx); {
+	case actor == nil:
+		return nil
+	case change.Kind == wire.ChangeName_KIND_DELETE || change.Condition.GetEntityTag() != "":
+		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite(), actor.CheckDelete())
+	default:
+		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite())
+	}
+}
+
+// changeName commits a change that has no object, within the limits of the context's actor.
+func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+	if err := checkChangeAccess(ctx, change); err != nil {
+		return nil, err
+	}
+	s.setRequestKey(ctx, change, nil)
+	return s.commitChange(ctx, shard, change, precondition)
+}
+
+// applyLimits enforces the limits of the context's actor. An append-only credential replaces no object and no part. It
+// may write an equal one again, because clients repeat a request whose response was lost.
+func (w *objectWrite) applyLimits(ctx context.Context) error {
+	actor, change := auth.GetActor(ctx), w.change
+	if err := checkChangeAccess(ctx, change); err != nil || actor == nil {
+		return err
+	}
+	refusal := actor.CheckDelete()
+	if refusal == nil || w.checkExisting != nil || change.Condition.GetIsAbsent() {
+		return nil
+	}
+	w.checkExisting = func(existing *Object) error {
+		switch expected := change.Condition.GetReference(); {
+		case len(expected) > 0 && !bytes.Equal(expected, existing.GetReference()):
+			return fmt.Errorf("%w for %v", ErrConditionFailed, Name{change.Bucket, change.Key})
+		case existing != nil && !haveEqualContentAndHeaders(existing, change.Object):
+			return refusal
+		}
+		return nil
+	}
+	return nil
+}
+
+func haveEqualContent(first, second *Object) bool {
+	return bytes.Equal(first.Sha256, second.Sha256) && first.Offset == second.Offset && first.Size == second.Size
+}
+
+func haveEqualContentAndHeaders(first, second *Object) bool {
+	return haveEqualContent(first, second) && first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
+		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
+}
+
+// getAuditAction returns "" for a change that can remove no object's content.
+func getAuditAction(change *wire.ChangeName) string {
+	switch condition := change.Condition; {
+	case change.Kind == wire.ChangeName_KIND_DELETE:
+		return "delete"
+	// A put that names the version it follows keeps that version's content.
+	case change.Kind != wire.ChangeName_KIND_PUT || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
+		return ""
+	}
+	return "overwrite"
+}
+
+// logIntent precedes a command that may remove an object.
+func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
+	if action := getAuditAction(change); action != "" {
+		auth.GetActor(ctx).LogIntent(s.config.Logger, action, "bucket", change.Bucket, "key", change.Key)
+	}
+}
+
+// logChange logs a change if it removed an object or may have done so. It takes the results of sendUntilFinal.
+func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *wire.NameResult, err error) {
+	hasRemoved := result.GetHasReplaced()
+	if change.FenceSequence == nil {
+		// This also counts a completion that has released only its parts.
+		hasRemoved = result.GetHasReleased() && result.Status == wire.NameResult_STATUS_OK
+	}
+	isUnknown := errors.Is(err, gateway.ErrUnavailable) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED
+	if action := getAuditAction(change); action != "" && (hasRemoved || isUnknown) {
+		if isUnknown {
+			err = gateway.ErrUnavailable
+		}
+		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, "bucket", change.Bucket, "key", change.Key)
+	}
+}

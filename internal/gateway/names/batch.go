@@ -1,0 +1,72 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// The reads that arrive while a shard has a call in flight share the next call. A read never joins a call that was
+// sent before it began, so it stays linearizable.
+const (
+	// maxReadBatchSize keeps a response of the largest records below the link's message limit.
+	maxReadBatchSize = 128
+	// maxReadBatchDelay is the longest that a batch waits for the call before it.
+	maxReadBatchDelay = 10 * time.Millisecond
+)
+
+type readResult struct {
+	value []byte
+	// cursor is nil if the value must not be cached.
+	cursor *wire.NameCursor
+	// mayLackNames means that an empty value proves nothing.
+	mayLackNames     bool
+	leaderTime       *wire.LeaderTime
+	directoryVersion uint64
+	err              error
+}
+
+// readRecord decodes the current value of key into record, and reports whether the key exists.
+func (s *shard) readRecord(ctx context.Context, key []byte, record proto.Message) (bool, error) {
+	return s.readValue(ctx, key).decodeInto(record)
+}
+
+func (s *shard) readValue(ctx context.Context, key []byte) readResult {
+	result, ok := s.reads.Load(ctx, string(key))
+	if !ok {
+		result.err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+	}
+	return result
+}
+
+func (r readResult) decodeInto(record proto.Message) (isFound bool, err error) {
+	if r.err != nil || len(r.value) == 0 {
+		return false, r.err
+	}
+	return true, decodeRecord(r.value, record)
+}
+
+func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
+	request, results := &wire.GetNamesRequest{Shard: s.index, Keys: make([][]byte, len(keys))}, make([]readResult, len(keys))
+	for index, key := range keys {
+		request.Keys[index] = []byte(key)
+	}
+	response, err := callShard(ctx, s, wire.GetNames, request)
+	if err == nil && len(response.Values) != len(keys) {
+		err = fmt.Errorf("shard %d returned %d values for %d keys", s.index, len(response.Values), len(keys))
+	}
+	for index := range results {
+		if results[index].err = err; err == nil {
+			results[index] = readResult{
+				value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames,
+				leaderTime: response.LeaderTime, directoryVersion: response.DirectoryVersion,
+			}
+		}
+	}
+	return results
+}

@@ -1,0 +1,235 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// maxQueuedCancellations bounds each shard's queue. The sweep removes the references that do not fit.
+	maxQueuedCancellations    = 4096
+	cancellationRetryInterval = 500 * time.Millisecond
+	// maxDateAge is less than the hour for which a shard knows the date of a deleted version.
+	maxDateAge = 30 * time.Minute
+)
+
+// hasCatalogVersion3 requires that listShards has succeeded.
+func (s *Store) hasCatalogVersion3() bool {
+	return s.getDirectory().HasCatalogVersion(wire.CatalogVersion3)
+}
+
+// getDirectory requires that listShards has succeeded, so that it does not wait.
+func (s *Store) getDirectory() *wire.Directory {
+	directory, _ := s.config.Cluster.WaitForDirectory(s.ctx) // It fails only before the first directory.
+	return directory
+}
+
+// readFence takes the first two steps of package changeguard for a command to shard.
+func (s *Store) readFence(ctx context.Context, shard *shard) (sequence uint64, deadline changeguard.Deadline, err error) {
+	log, result := &wire.ChangeLog{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
+	if _, err := result.decodeInto(log); err != nil {
+		return 0, deadline, err
+	}
+	return log.Sequence, changeguard.NewDeadline(result.leaderTime), s.checkRequest(ctx, result.directoryVersion)
+}
+
+// checkRequest fails unless the request's client still waits, and its credential is valid at directoryVersion or later.
+func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error {
+	err := changeguard.CheckCredential(ctx, s.getDirectory, directoryVersion)
+	if err == nil {
+		err = changeguard.CheckClient(ctx)
+	}
+	if err != nil && !errors.Is(err, auth.ErrInvalidCredential) {
+		err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+	}
+	return err
+}
+
+// sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
+// can still be proposed, unless ctx has ended. Before catalog version 3 it calls send once, with a nil sequence.
+// check precedes each call of send, and the fence covers any change after it.
+func (s *Store) sendFenced(ctx context.Context, shard *shard, check func() error,
+	send func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
+) (*wire.NameResult, error) {
+	if !s.hasCatalogVersion3() {
+		if err := cmp.Or(check(), s.checkRequest(ctx, 0)); err != nil {
+			return nil, err
+		}
+		return send(nil, nil)
+	}
+	for startedAt := time.Now(); ; {
+		sequence, deadline, err := s.readFence(ctx, shard)
+		if err == nil {
+			err = check()
+		}
+		if err != nil {
+			return nil, err
+		}
+		result, err := send(&sequence, deadline.LeaderTime)
+		if err == nil {
+			return result, nil
+		}
+		if link.GetCode(err) != link.CodeAborted || time.Since(startedAt) > callTimeout {
+			deadline.WaitForExpiry(ctx)
+			return nil, err
+		}
+	}
+}
+
+// submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
+func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	if change.Kind == wire.ChangeName_KIND_PUT && s.config.Files != nil {
+		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
+			return result, err
+		}
+	}
+	s.logIntent(ctx, change)
+	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
+}
+
+// setRequestKey derives the key of a change only from its request, so that it is equal for all attempts. origin is
+// what the request gives as the content, or nil.
+func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, origin any) {
+	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
+		change.Condition.GetEntityTag(), len(change.SourceReference), origin)
+}
+
+// commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
+// fails, the reference of change.Object is released, unless the change took effect. precondition is that of sendUntilFinal.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+	name, object := Name{change.Bucket, change.Key}, change.Object
+	if change.OperationId = object.GetReference(); object == nil {
+		change.OperationId = wire.NewReference(shard.index, time.Now())
+	}
+	result, err := s.sendUntilFinal(ctx, shard, change, precondition)
+	s.logChange(ctx, change, result, err)
+	if err != nil || result.Status == wire.NameResult_STATUS_EXPIRED {
+		s.cancelChange(shard, object.GetFileId(), change.OperationId)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if result.HasReleased {
+		syncutil.Notify(shard.released)
+	}
+	switch result.Status {
+	case wire.NameResult_STATUS_OK:
+		if object != nil {
+			object.ModifiedMs = cmp.Or(result.ModifiedMs, object.ModifiedMs)
+		}
+		return result, nil
+	case wire.NameResult_STATUS_NO_OBJECT:
+		return nil, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.MayLackNames)
+	case wire.NameResult_STATUS_NO_UPLOAD:
+		return nil, confirmAbsence(newNoUploadError(name, change.UploadId), result.MayLackNames)
+	case wire.NameResult_STATUS_CONDITION_FAILED:
+		return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
+	}
+	return nil, fmt.Errorf("%w: shard %d answered %v; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, shard.index, result.Status)
+}
+
+// chooseDate returns the date of a new version, which its shard may raise. That is the start of its request, because
+// programs that compare dates take a local file for stored unless it was modified later.
+func (s *Store) chooseDate(ctx context.Context) time.Time {
+	actor := auth.GetActor(ctx)
+	if actor == nil || !s.hasCatalogVersion3() {
+		return time.Now()
+	}
+	return time.Now().Add(-min(time.Since(actor.ArrivedAt), maxDateAge))
+}
+
+// sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
+// precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a
+// silent client.
+func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+	object := change.Object
+	if object != nil && object.ModifiedMs == 0 {
+		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
+	}
+	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
+		changeguard.WaitForDisconnect(ctx)
+	}
+	name, skipsProbe := Name{change.Bucket, change.Key}, precondition != nil
+	var probedAt time.Time
+	checkVersion := func() error {
+		if precondition != nil {
+			if err := precondition(); err != nil {
+				return err
+			}
+		}
+		switch condition := change.Condition; {
+		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
+			return nil
+		case changeguard.NeedsVersion(ctx):
+			return s.CheckVersion(ctx, name)
+		case skipsProbe || !probedAt.IsZero() || s.hasCatalogVersion3():
+			return nil // From that version, the shard checks SilentSinceMs.
+		}
+		return s.checkSilence(ctx, name)
+	}
+	// On a key with many writers, the number of attempts has no useful limit.
+	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
+		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, sequence, deadline, 0
+			if start, end := changeguard.GetSilenceAfter(ctx, probedAt); sequence != nil && !skipsProbe && start.Before(end) {
+				change.SilentSinceMs = start.UnixMilli()
+			}
+			return s.submitChange(ctx, shard, change)
+		})
+		if errors.Is(err, errWrittenInSilence) || result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
+			if err := probeClient(ctx); err != nil {
+				return nil, err
+			}
+			probedAt, startedAt = time.Now(), time.Now()
+			continue
+		}
+		switch result.GetStatus() {
+		case wire.NameResult_STATUS_OVERTAKEN:
+		case wire.NameResult_STATUS_BUCKET_INACTIVE:
+			if err := s.activateBucket(ctx, shard, change.Bucket); err != nil {
+				return nil, err
+			}
+		default:
+			return result, err
+		}
+	}
+	return nil, newContentionError(name)
+}
+
+// cancelChange releases a reference in the background, unless a name has taken it. fileID is nil for a change without an object.
+func (s *Store) cancelChange(nameShard *shard, fileID, operationID []byte) {
+	if s.hasCatalogVersion3() {
+		select {
+		case nameShard.cancellations <- &wire.FileReference{FileId: fileID, Reference: operationID}:
+		default:
+		}
+	}
+}
+
+func (s *Store) sendCancellations(shard *shard) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case entry := <-shard.cancellations:
+			command := &wire.NameCommand{Command: &wire.NameCommand_CancelChange{CancelChange: entry}}
+			result, err := shard.applyCommand(s.ctx, command)
+			for err != nil && syncutil.Sleep(s.ctx, cancellationRetryInterval) {
+				result, err = shard.applyCommand(s.ctx, command)
+			}
+			if result.GetHasReleased() {
+				syncutil.Notify(shard.released)
+			}
+		}
+	}
+}

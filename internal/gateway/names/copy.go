@@ -1,0 +1,148 @@
+package names
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// newCopyChange returns the change that gives the content and attributes of original a new version at destination.
+func newCopyChange(destination Name, original *Object, condition *Condition) *wire.ChangeName {
+	next := proto.CloneOf(original)
+	next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = "", nil, 0, 0, 0
+	return newPutChange(destination, next, condition)
+}
+
+// Copy gives source's content a second name without moving bytes. edit, if not nil, receives each candidate for the new
+// object and may change its Headers and Checksum, or fail. A copy onto its source is atomic, and
+// ignores condition.Reference.
+func (s *Store) Copy(ctx context.Context, source, destination Name, condition *Condition, edit func(*Object) error) (copied *Object, err error) {
+	if err := s.CheckName(ctx, destination); err != nil {
+		return nil, err
+	}
+	err = s.Visit(ctx, source, func(object *Object) (err error) {
+		next := proto.CloneOf(object)
+		if edit != nil {
+			if err := edit(next); err != nil {
+				return err
+			}
+		}
+		change := newCopyChange(destination, next, condition)
+		if source == destination {
+			change.Condition = &Condition{Reference: object.Reference, EntityTag: condition.GetEntityTag(), IsAbsent: condition.GetIsAbsent()}
+		}
+		copied, _, err = s.writeObject(ctx, objectWrite{change: change, source: source})
+		if source == destination && errors.Is(err, ErrConditionFailed) {
+			if current, statErr := s.Stat(ctx, source); statErr != nil {
+				return statErr
+			} else if !bytes.Equal(current.Reference, object.Reference) {
+				return gateway.ErrNotFound // Visit starts again with the newer version.
+			}
+		}
+		return err
+	})
+	return copied, err
+}
+
+// TransferOptions are the options of Transfer.
+type TransferOptions struct {
+	// IsMove deletes the source afterwards.
+	IsMove bool
+	// MayOverwrite allows replacing the destination. Without it, the destination is treated as in PutUnlessDifferent.
+	MayOverwrite bool
+	// CheckSource receives each version of the source that may be copied, and must not modify it.
+	CheckSource func(*Object) error
+}
+
+// Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
+// only the version that it copied, so concurrent moves cannot delete every name of the content.
+func (s *Store) Transfer(ctx context.Context, source, destination Name, options TransferOptions) (copied *Object, err error) {
+	if actor := auth.GetActor(ctx); actor != nil && options.IsMove {
+		// Delete would refuse too, but leave the copy.
+		if err := actor.CheckDelete(); err != nil {
+			return nil, err
+		}
+	}
+	var sourceReference []byte
+	err = s.Visit(ctx, source, func(object *Object) (err error) {
+		if err := options.CheckSource(object); err != nil {
+			return err
+		}
+		if source == destination {
+			if copied, err = s.renewReference(ctx, source, object.Sha256, nil, nil); errors.Is(err, ErrConditionFailed) {
+				return gateway.ErrNotFound // Visit starts again with the newer version.
+			}
+			return err
+		}
+		write := objectWrite{change: newCopyChange(destination, object, nil), source: source}
+		if !options.MayOverwrite {
+			write.checkExisting = func(existing *Object) error {
+				err := refuseOtherContent(destination, object.Sha256)(existing)
+				if err == nil && options.IsMove && existing != nil {
+					return checkMovedHeaders(destination, existing, object)
+				}
+				return err
+			}
+		}
+		if options.IsMove {
+			if err := checkMovedVersion(ctx, object.Reference); err != nil {
+				return err
+			}
+			write.change.SourceReference = object.Reference
+		}
+		var result *wire.NameResult
+		copied, result, err = s.writeObject(ctx, write)
+		if sourceReference = write.change.SourceReference; result.GetIsRepeated() {
+			sourceReference = result.SourceReference
+		}
+		return err
+	})
+	if err != nil || len(sourceReference) == 0 {
+		return copied, err
+	}
+	err = s.deleteName(ctx, source, &Condition{Reference: sourceReference}, func() error {
+		// The user of a client that gave up may rely on the source, and remove the destination.
+		return cmp.Or(s.checkMoveDestination(ctx, source, destination, sourceReference), changeguard.CheckRecentVersion(ctx, sourceReference))
+	})
+	// A source that was written meanwhile stays, as if that write had followed the move.
+	if errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged) {
+		err = nil
+	}
+	return copied, err
+}
+
+// checkMovedHeaders refuses a move that would discard a header of source, because an existing destination keeps its own.
+func checkMovedHeaders(destination Name, existing, source *Object) error {
+	for _, header := range source.Headers {
+		if !slices.ContainsFunc(existing.Headers, func(kept *wire.ObjectHeader) bool { return proto.Equal(kept, header) }) {
+			return fmt.Errorf("%v %w: its %s differs from the source's", destination, ErrOtherMetadata, header.Name)
+		}
+	}
+	return nil
+}
+
+var errDestinationChanged = fmt.Errorf("%w: the destination was deleted or replaced during the move", ErrConditionFailed)
+
+// checkMoveDestination returns errDestinationChanged if source still has sourceReference, and destination lacks that
+// content. Any time can pass between a move's copy and its delete: the gateway may pause, or another attempt may send the delete.
+func (s *Store) checkMoveDestination(ctx context.Context, source, destination Name, sourceReference []byte) error {
+	copied, err := s.readObject(ctx, destination)
+	if err != nil {
+		return err
+	}
+	original, err := s.readObject(ctx, source)
+	if err == nil && bytes.Equal(original.Reference, sourceReference) && !haveEqualContent(original, copied) {
+		return fmt.Errorf("%w, so %v is kept", errDestinationChanged, source)
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// MaxListEntries is the size of the largest page.
+const MaxListEntries = 1000
+
+// ListOptions selects a page of keys.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, if not empty, replaces the keys that contain it after Prefix by one entry for each common prefix.
+	Delimiter string
+	// After excludes the keys and common prefixes up to it. The next page starts after the last entry's Key.
+	After string
+	// Limit is the most entries, at most MaxListEntries.
+	Limit int
+}
+
+// Entry is an object, a multipart upload or a common prefix.
+type Entry struct {
+	Key      string
+	IsPrefix bool
+	// Object is set by ListObjects, and Upload and UploadID by ListUploads.
+	Object   *Object
+	Upload   *Upload
+	UploadID string
+}
+
+// Page holds entries in ascending order of their keys' bytes.
+type Page struct {
+	Entries     []Entry
+	IsTruncated bool
+}
+
+// ListObjects returns a page of a bucket's keys, in a time that does not depend on the bucket's size.
+func (s *Store) ListObjects(ctx context.Context, bucket string, options ListOptions) (Page, error) {
+	// No key contains NUL, so none lies between After and this.
+	return s.listTable(ctx, wire.NameTable_NAME_TABLE_OBJECTS, bucket, options, options.After+"\x00", func(entry *Entry) proto.Message {
+		entry.Object = &Object{}
+		return entry.Object
+	})
+}
+
+// ListUploads returns a page of a bucket's multipart uploads. afterUploadID, if not empty, includes the later uploads
+// of the key options.After.
+func (s *Store) ListUploads(ctx context.Context, bucket string, options ListOptions, afterUploadID string) (Page, error) {
+	start := options.After + "\x01"
+	if afterUploadID != "" {
+		start = options.After + "\x00" + afterUploadID + "\x00"
+	}
+	return s.listTable(ctx, wire.NameTable_NAME_TABLE_UPLOADS, bucket, options, start, func(entry *Entry) proto.Message {
+		entry.Key, entry.UploadID, _ = strings.Cut(entry.Key, "\x00")
+		entry.Upload = &Upload{}
+		return entry.Upload
+	})
+}
+
+func (s *Store) listTable(ctx context.Context, table wire.NameTable, bucket string, options ListOptions, start string,
+	attachRecord func(*Entry) proto.Message,
+) (page Page, err error) {
+	_, shards, err := s.readBucket(ctx, bucket)
+	limit := min(options.Limit, MaxListEntries)
+	if err != nil || limit <= 0 {
+		return Page{}, err
+	}
+	request := &wire.ScanNamesRequest{
+		Prefix: wire.MakeNameKey(table, bucket, options.Prefix), Start: wire.MakeNameKey(table, bucket, start), Delimiter: []byte(options.Delimiter),
+	}
+	if rest, ok := strings.CutPrefix(options.After, options.Prefix); ok && options.Delimiter != "" {
+		// A marker at or under a common prefix sorts at or after it, so the whole prefix is excluded.
+		if before, _, found := strings.Cut(rest, options.Delimiter); found {
+			request.Start = wire.ComputePrefixEnd(wire.MakeNameKey(table, bucket, options.Prefix+before+options.Delimiter))
+		}
+	}
+	for hasMore := true; hasMore; {
+		// The extra entry shows whether the page is truncated.
+		var rows []row
+		if rows, hasMore, err = scanShards(ctx, shards, request, limit+1-len(page.Entries)); err != nil {
+			return Page{}, err
+		}
+		for _, row := range rows {
+			if page.IsTruncated = len(page.Entries) == limit; page.IsTruncated {
+				return page, nil
+			}
+			entry := Entry{Key: string(row.key[len(bucket)+2:]), IsPrefix: len(row.value) == 0}
+			if !entry.IsPrefix {
+				if err := decodeRecord(row.value, attachRecord(&entry)); err != nil {
+					return Page{}, err
+				}
+			}
+			page.Entries = append(page.Entries, entry)
+		}
+		if hasMore {
+			request.Start = rows[len(rows)-1].computeNextKey()
+		}
+	}
+	return page, nil
+}
+
+// row is an entry of a scan. The value of a common prefix is empty.
+type row struct{ key, value []byte }
+
+func (r row) computeNextKey() []byte {
+	if len(r.value) == 0 {
+		return wire.ComputePrefixEnd(r.key)
+	}
+	return slices.Concat(r.key, []byte{0})
+}
+
+// scanShards merges a page of each shard, up to the last key through which all pages are complete. It aims at rowCount rows.
+func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesRequest, rowCount int) (rows []row, hasMore bool, err error) {
+	// Keys are spread evenly by their hash, but a common prefix can be in every shard.
+	limit := rowCount
+	if len(request.Delimiter) == 0 {
+		limit = min(rowCount, rowCount/len(shards)*5/4+16)
+	}
+	pages := make([]*wire.ScanNamesResponse, len(shards))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, shard := range shards {
+		group.Go(func() (err error) {
+			pages[index], err = shard.scanPage(ctx, &wire.ScanNamesRequest{
+				Shard: shard.index, Prefix: request.Prefix, Start: request.Start, Delimiter: request.Delimiter, Limit: uint32(limit),
+			})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, false, err
+	}
+	var lastKey []byte
+	for _, page := range pages {
+		if page.IsTruncated {
+			if key := page.Keys[len(page.Keys)-1]; lastKey == nil || bytes.Compare(key, lastKey) < 0 {
+				lastKey = key
+			}
+		}
+	}
+	for _, page := range pages {
+		for index, key := range page.Keys {
+			if lastKey == nil || bytes.Compare(key, lastKey) <= 0 {
+				rows = append(rows, row{key, page.Values[index]})
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(a.key, b.key) })
+	return slices.CompactFunc(rows, func(a, b row) bool { return bytes.Equal(a.key, b.key) }), lastKey != nil, nil
+}
+
+func (s *shard) scanPage(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+	request.ChecksHistory = needsCompleteListing(ctx)
+	page, err := callShard(ctx, s, wire.ScanNames, request)
+	return page, confirmAbsence(err, page.GetMayLackNames())
+}
+
+// scanRecords visits every record of one shard whose key has a prefix.
+func scanRecords[Record any, Pointer interface {
+	*Record
+	proto.Message
+}](ctx context.Context, shard *shard, prefix []byte, visit func(key []byte, record Pointer) error,
+) error {
+	request := &wire.ScanNamesRequest{Shard: shard.index, Prefix: prefix, Limit: MaxListEntries}
+	for {
+		page, err := shard.scanPage(ctx, request)
+		if err != nil {
+			return err
+		}
+		for index, key := range page.Keys {
+			record := Pointer(new(Record))
+			if err := decodeRecord(page.Values[index], record); err != nil {
+				return err
+			}
+			if err := visit(key, record); err != nil {
+				return err
+			}
+		}
+		if !page.IsTruncated {
+			return nil
+		}
+		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+	}
+}

@@ -1,0 +1,247 @@
+// Package names maps buckets and keys to files, on a gateway. The name tables are in the catalog's shards.
+//
+// A name's shard is chosen by the hash of its bucket and key, and orders every operation on it, so each name is
+// linearizable. A listing merges one linearizable read of each shard; it is not a snapshot across shards.
+//
+// Invariants:
+//   - A cached object is used only under its shard's lease, and is dropped before a change to it is committed.
+//   - A file has a name's reference before the name is committed, and loses it only after the name is gone.
+//   - A reference without a name is removed only after its name's shard has committed that it will never accept it.
+//   - A shard accepts a name only while its copy of the bucket is active, and a bucket is deleted only after every
+//     shard has deactivated its copy.
+//   - A change is fenced as package changeguard describes, so it never undoes one that its client made later.
+//   - A context with an auth.Actor neither finds nor changes an object beyond the limits of the actor's credential.
+//
+// Errors wrap those of this package or of package gateway. A change that fails with gateway.ErrUnavailable may have
+// taken effect. All methods of Store are safe for concurrent use.
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/base/batch"
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// Errors for errors.Is.
+var (
+	ErrInvalidBucket   = errors.New("invalid bucket name")
+	ErrInvalidKey      = errors.New("invalid key")
+	ErrKeyTooLong      = errors.New("key too long")
+	ErrNoBucket        = errors.New("bucket not found")
+	ErrBucketExists    = errors.New("bucket already exists")
+	ErrBucketNotEmpty  = errors.New("bucket is not empty")
+	ErrNoObject        = errors.New("key not found")
+	ErrNoUpload        = errors.New("multipart upload not found")
+	ErrInvalidPart     = errors.New("invalid part")
+	ErrConditionFailed = errors.New("the condition is false")
+	ErrOtherContent    = errors.New("exists with different content")
+	ErrOtherMetadata   = errors.New("exists with different metadata")
+)
+
+const (
+	// MaxKeyBytes is the length of the longest key in UTF-8.
+	MaxKeyBytes = 1024
+	// callTimeout bounds one call to a shard, which includes waiting for an election.
+	callTimeout = 10 * time.Second
+	// maxAttempts bounds the repetitions of an operation that concurrent changes interrupt.
+	maxAttempts = 32
+)
+
+// Object describes a stored object or part. Readers share the results of Stat and Visit, and must not modify them.
+type Object = wire.ObjectRecord
+
+// Name identifies an object.
+type Name struct{ Bucket, Key string }
+
+func (n Name) String() string { return fmt.Sprintf("%q in bucket %q", n.Key, n.Bucket) }
+
+var bucketPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`) })
+
+// ValidateBucket checks a bucket name against the rules of S3.
+func ValidateBucket(bucket string) error {
+	if !bucketPattern().MatchString(bucket) || strings.Contains(bucket, "..") {
+		return fmt.Errorf("%w: %.100q; expected 3 to 63 lowercase letters, digits, dots and hyphens, with a letter or digit at each end",
+			ErrInvalidBucket, bucket)
+	}
+	return nil
+}
+
+// Validate accepts any key of 1 to MaxKeyBytes bytes of UTF-8 without NUL.
+func (n Name) Validate() error {
+	switch {
+	case len(n.Key) > MaxKeyBytes:
+		return fmt.Errorf("%w: it has %d bytes; the limit is %d", ErrKeyTooLong, len(n.Key), MaxKeyBytes)
+	case n.Key == "" || !utf8.ValidString(n.Key) || strings.ContainsRune(n.Key, 0):
+		return fmt.Errorf("%w: %q; expected non-empty UTF-8 without NUL", ErrInvalidKey, n.Key)
+	}
+	return ValidateBucket(n.Bucket)
+}
+
+// Config configures a Store.
+type Config struct {
+	Key crypt.Key
+	// Files may be nil in a store that neither reads nor uploads content.
+	Files   *gateway.Gateway
+	Cluster gateway.Cluster
+	// CacheBytes bounds the cache of objects' descriptions. Zero disables it.
+	CacheBytes int64
+	// Metrics and Logger may be nil.
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// Store is a gateway's access to names.
+type Store struct {
+	config Config
+	// ctx ends at Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	readers    goroutine.Pool
+	lookups    prometheus.Counter
+	// cache is nil if it is disabled.
+	cache      *objectCache
+	shardsOnce sync.Once
+	shards     atomic.Pointer[[]*shard]
+	// knownBuckets has the buckets that existed when CheckName last asked.
+	knownBuckets sync.Map
+	// publicSnapshot is nil until the first anonymous request.
+	publicSnapshot atomic.Pointer[publicSnapshot]
+	publicScans    singleflight.Group
+}
+
+// New returns a Store, which releases references and expires multipart uploads in the background until Close.
+func New(config Config) *Store {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{config: config}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
+	})
+	if config.CacheBytes > 0 {
+		s.cache = newObjectCache(config.CacheBytes)
+	}
+	s.goroutines.Go(s.sweepPeriodically)
+	return s
+}
+
+// Close stops the background work.
+func (s *Store) Close() {
+	s.cancel()
+	s.shardsOnce.Do(func() { s.shards.Store(&[]*shard{}) })
+	s.goroutines.Wait()
+	s.readers.Close()
+	if s.cache != nil {
+		s.cache.StopAllGoroutines()
+	}
+}
+
+// shard is the connection to one catalog shard's leader.
+type shard struct {
+	index  uint32
+	leader link.Caller
+	reads  batch.Batcher[string, readResult]
+	lease  nameLease
+	// hasReads is closed at the first read of an object.
+	hasReads chan struct{}
+	// released has an element when the shard has references to release.
+	released chan struct{}
+	// cancellations has the changes that the gateway has abandoned.
+	cancellations chan *wire.FileReference
+}
+
+func (s *Store) listShards(ctx context.Context) ([]*shard, error) {
+	if s.shards.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		directory, err := s.config.Cluster.WaitForDirectory(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%w: no coordinator has sent the cluster directory: %w", gateway.ErrUnavailable, err)
+		}
+		s.shardsOnce.Do(func() { s.startShards(directory.GetSettings().GetShardCount()) })
+	}
+	if shards := *s.shards.Load(); len(shards) > 0 {
+		return shards, nil
+	}
+	return nil, fmt.Errorf("%w: the gateway is stopping", gateway.ErrUnavailable)
+}
+
+func (s *Store) startShards(shardCount uint32) {
+	shards := make([]*shard, shardCount)
+	for index := range shardCount {
+		shards[index] = &shard{
+			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)),
+			hasReads: make(chan struct{}), released: make(chan struct{}, 1), cancellations: make(chan *wire.FileReference, maxQueuedCancellations),
+			reads: batch.Batcher[string, readResult]{
+				Call: func(keys []string) []readResult {
+					s.lookups.Add(float64(len(keys)))
+					return shards[index].readValues(s.ctx, keys)
+				},
+				Go: s.readers.Go, MaxSize: maxReadBatchSize, MaxDelay: maxReadBatchDelay,
+			},
+		}
+	}
+	s.shards.Store(&shards)
+	for _, shard := range shards {
+		s.goroutines.Go(func() { s.watchNames(shard) })
+		s.goroutines.Go(func() { s.releaseOnDemand(shard) })
+		s.goroutines.Go(func() { s.sendCancellations(shard) })
+	}
+}
+
+// findShard validates a name and returns its shard.
+func (s *Store) findShard(ctx context.Context, name Name) (*shard, error) {
+	if err := name.Validate(); err != nil {
+		return nil, err
+	}
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return shards[wire.GetNameShard(name.Bucket, name.Key, uint32(len(shards)))], nil
+}
+
+func callShard[Request, Response any](ctx context.Context, s *shard, method link.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := method.Call(ctx, s.leader, request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s on shard %d: %w", gateway.ErrUnavailable, method.Name, s.index, err)
+	}
+	return response, nil
+}
+
+func (s *shard) applyCommand(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
+	return callShard(ctx, s, wire.ApplyName, &wire.ApplyNameRequest{Shard: s.index, Command: command})
+}
+
+func newContentionError(subject any) error {
+	return fmt.Errorf("%w: %v changed during each of %d attempts", gateway.ErrUnavailable, subject, maxAttempts)
+}
+
+func decodeRecord(value []byte, record proto.Message) error {
+	if err := proto.Unmarshal(value, record); err != nil {
+		return fmt.Errorf("decode %T: %w", record, err)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// Attributes are what a client stores with an object's content.
+type Attributes struct {
+	// EntityTag has no quotation marks. S3 clients expect the content's MD5 in hexadecimal.
+	EntityTag string
+	Headers   []*wire.ObjectHeader
+	Checksum  *wire.ObjectChecksum
+}
+
+// Condition restricts a change to a state of the current object. nil allows any state.
+type Condition = wire.NameCondition
+
+// Stat returns an object's current description, or ErrNoObject.
+func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
+	if err := checkBucketAccess(ctx, name.Bucket); err != nil {
+		return nil, err
+	}
+	if cached := s.getCachedObject(name); cached != nil {
+		return cached, nil
+	}
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	object, result := &Object{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key))
+	found, err := result.decodeInto(object)
+	if err == nil && !found {
+		err = s.explainAbsence(ctx, shard, name.Bucket, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.mayLackNames))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.cacheObject(shard, name, object, result.cursor)
+	return object, nil
+}
+
+// Visit calls use with an object's current description, typically to read its file. An overwrite or delete can remove
+// that file first, so Visit starts again whenever use fails with gateway.ErrNotFound.
+func (s *Store) Visit(ctx context.Context, name Name, use func(*Object) error) error {
+	var previous *Object
+	for range maxAttempts {
+		object, err := s.Stat(ctx, name)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(object.Reference, previous.GetReference()) {
+			s.config.Logger.Error("a name refers to a file that the catalog lacks", "name", name, "file_id", fmt.Sprintf("%x", object.FileId))
+			return fmt.Errorf("%w: the catalog lacks the file of %v", gateway.ErrUnavailable, name)
+		}
+		if err := use(object); !errors.Is(err, gateway.ErrNotFound) {
+			return err
+		}
+		previous = object
+	}
+	return newContentionError(name)
+}
+
+// Put stores a received body under a name. The caller closes upload.
+func (s *Store) Put(ctx context.Context, name Name, upload *gateway.Upload, attributes Attributes, condition *Condition) (*Object, error) {
+	object, _, err := s.writeObject(ctx, objectWrite{change: newPutChange(name, attributes.newObject(), condition), upload: upload})
+	return object, err
+}
+
+func (a Attributes) newObject() *Object {
+	return &Object{EntityTag: a.EntityTag, Headers: a.Headers, Checksum: a.Checksum}
+}
+
+// Delete removes a name, and its file unless that has another reference. It succeeds if the name does not exist.
+func (s *Store) Delete(ctx context.Context, name Name, condition *Condition) error {
+	return s.deleteName(ctx, name, condition, nil)
+}
+
+// deleteName is Delete with the precondition of sendUntilFinal.
+func (s *Store) deleteName(ctx context.Context, name Name, condition *Condition, precondition func() error) error {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return err
+	}
+	result, err := s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key, Condition: condition}, precondition)
+	for _, entry := range result.GetReferences() {
+		// This wait lets the caller find the file gone by its hash too. After a failure, the sweep releases the reference.
+		fileShard := s.getFileShard(entry)
+		_, _ = callShard(ctx, fileShard, wire.DeleteFile, &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference})
+	}
+	return err
+}

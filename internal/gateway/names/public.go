@@ -1,0 +1,128 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// A gateway uses its snapshot of the public buckets for snapshotLifetime from the start of the linearizable scan that
+// made it. A change therefore applies on every gateway, reachable or not, snapshotExpiryWait after its commit.
+const (
+	// snapshotLifetime outlasts snapshotRefreshAge plus an election.
+	snapshotLifetime   = 2 * time.Second
+	snapshotRefreshAge = 250 * time.Millisecond
+	// The margin covers clock rates that differ.
+	snapshotExpiryWait = snapshotLifetime + snapshotLifetime/10
+)
+
+// ErrOldCatalog means that a change needs catalog version 2.
+var ErrOldCatalog = errors.New("the cluster has catalog version 1; upgrade and start every coordinator first")
+
+// PublicBucket describes a bucket that allows anonymous reads by name. It is immutable.
+type PublicBucket struct{ cacheControl []string }
+
+// GetCacheControl returns the Cache-Control of an anonymous read of object. The caller must not modify it.
+func (b *PublicBucket) GetCacheControl(object *Object) []string {
+	if stored := GetHeader(object, "Cache-Control"); stored != "" {
+		return []string{stored}
+	}
+	return b.cacheControl
+}
+
+// publicSnapshot has every public bucket, so the coordinators' load does not depend on what anonymous clients request,
+// and a private bucket cannot be told from an absent one.
+type publicSnapshot struct {
+	buckets      map[string]*PublicBucket
+	scannedAt    time.Time
+	isRefreshing atomic.Bool
+}
+
+// FindPublicBucket returns nil unless bucket allows anonymous reads. Under steady traffic it takes no lock and waits
+// for no coordinator.
+func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBucket, error) {
+	for calledAt := time.Now(); ; {
+		if snapshot := s.publicSnapshot.Load(); snapshot != nil {
+			if age := calledAt.Sub(snapshot.scannedAt); age < snapshotLifetime {
+				if age > snapshotRefreshAge && !snapshot.isRefreshing.Swap(true) {
+					s.startPublicScan()
+				}
+				return snapshot.buckets[bucket], nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+		case result := <-s.startPublicScan():
+			if result.Err != nil {
+				return nil, result.Err
+			}
+		}
+	}
+}
+
+// startPublicScan joins the scan in progress, if there is one.
+func (s *Store) startPublicScan() <-chan singleflight.Result {
+	return s.publicScans.DoChan("", func() (any, error) {
+		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, scannedAt: time.Now()}
+		buckets, err := s.ListBuckets(AllowIncompleteListings(s.ctx))
+		if err != nil {
+			return nil, err
+		}
+		for _, bucket := range buckets {
+			if bucket.Settings.GetPublicRead() {
+				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
+			}
+		}
+		s.publicSnapshot.Store(snapshot)
+		return snapshot, nil
+	})
+}
+
+// SetBucketSettings replaces a bucket's settings, and returns once no gateway admits a request under the earlier ones.
+func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *wire.BucketSettings) error {
+	for range maxAttempts {
+		record, shards, err := s.readBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		if directory, err := s.config.Cluster.WaitForDirectory(ctx); err != nil {
+			return err
+		} else if !directory.HasCatalogVersion(wire.CatalogVersion2) {
+			return ErrOldCatalog
+		}
+		if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
+			return err
+		}
+		next := makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
+		next.Settings = settings
+		auth.GetActor(ctx).LogIntent(s.config.Logger, "set_bucket", "bucket", bucket, "public_read", settings.PublicRead)
+		isDone, _, err := s.commitBucket(ctx, shards[0], fmt.Sprint("set_bucket ", settings.PublicRead, " ", settings.MaxAgeS), bucket, record, next)
+		if !isDone && err == nil {
+			continue
+		}
+		auth.GetActor(ctx).LogChange(s.config.Logger, "set_bucket", err, "bucket", bucket, "public_read", settings.PublicRead)
+		if err != nil {
+			return err
+		}
+		return waitForSnapshotExpiry(ctx)
+	}
+	return newContentionError(bucket)
+}
+
+func waitForSnapshotExpiry(ctx context.Context) error {
+	if !syncutil.Sleep(ctx, snapshotExpiryWait) {
+		return fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// referenceTimeout is the age at which a reference without a name is aborted. Safety does not depend on it.
+	referenceTimeout = time.Hour
+	// UploadTimeout is the time without a new part after which a multipart upload is aborted.
+	UploadTimeout = 7 * 24 * time.Hour
+	// sweepInterval is the mean time between one gateway's sweeps. Concurrent sweeps are harmless.
+	sweepInterval = 5 * time.Minute
+	// releaseInterval is the least time between two batches of released references.
+	releaseInterval      = 50 * time.Millisecond
+	releaseRetryInterval = 10 * time.Second
+)
+
+func (s *Store) sweepPeriodically() {
+	for syncutil.Sleep(s.ctx, rand.N(2*sweepInterval)) {
+		now := time.Now()
+		if err := s.Sweep(s.ctx, now.Add(-referenceTimeout), now.Add(-UploadTimeout)); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("the sweep of names is incomplete", "error", err)
+		}
+	}
+}
+
+func (s *Store) releaseOnDemand(shard *shard) {
+	var retry <-chan time.Time
+	for syncutil.Sleep(s.ctx, releaseInterval) {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-shard.released:
+		case <-retry:
+		}
+		if err := s.releaseReferences(s.ctx, shard); err == nil || s.ctx.Err() != nil {
+			retry = nil
+		} else {
+			if retry == nil {
+				s.config.Logger.Warn("released references remain; retrying", "shard", shard.index, "error", err)
+			}
+			retry = time.After(releaseRetryInterval)
+		}
+	}
+}
+
+// ReleaseFile removes the references of a file's deleted names, for a client that is deleting the file by hash. A shard
+// keeps them while a witness is absent. It reports whether there was one.
+func (s *Store) ReleaseFile(ctx context.Context, sha256 [32]byte) (isFound bool, err error) {
+	id := s.config.Key.ComputeFileID(sha256)
+	shards, err := s.listShards(ctx)
+	for _, shard := range shards {
+		err = errors.Join(err, scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_RELEASED), func(_ []byte, entry *wire.FileReference) error {
+			if !bytes.Equal(entry.FileId, id[:]) || len(entry.Reference) != wire.ReferenceSize {
+				return nil
+			}
+			fileShard := s.getFileShard(entry)
+			request := &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference, PrecedesHashDelete: true}
+			_, err := callShard(ctx, fileShard, wire.DeleteFile, request)
+			isFound = true
+			return err
+		}))
+	}
+	return isFound, err
+}
+
+// Sweep aborts the multipart uploads that are idle since uploadCutoff and the changes that began before
+// referenceCutoff, and removes the references that no name uses.
+func (s *Store) Sweep(ctx context.Context, referenceCutoff, uploadCutoff time.Time) error {
+	shards, err := s.listShards(ctx)
+	for _, shard := range shards {
+		// Raising the abort time drops the shard's record of old changes. The shard refuses a time in its future, which
+		// shows that this gateway's clock is ahead and would expire active uploads.
+		_, shardErr := shard.abortReferences(ctx, referenceCutoff, nil)
+		if shardErr == nil {
+			shardErr = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, shards, shard, referenceCutoff))
+		}
+		err = errors.Join(err, shardErr, s.releaseReferences(ctx, shard))
+	}
+	return err
+}
+
+func (s *Store) expireUploads(ctx context.Context, shard *shard, cutoff time.Time) error {
+	return scanRecords(AllowIncompleteListings(ctx), shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
+		if fields := strings.Split(string(key[1:]), "\x00"); upload.ModifiedMs < cutoff.UnixMilli() {
+			if err := s.AbortUpload(ctx, Name{fields[0], fields[1]}, fields[2]); !errors.Is(err, ErrNoUpload) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readReferences returns the oldest entries of a table of references.
+func (s *shard) readReferences(ctx context.Context, table wire.NameTable) (entries []*wire.FileReference, hasMore bool, err error) {
+	page, err := callShard(ctx, s, wire.ScanNames, &wire.ScanNamesRequest{Shard: s.index, Prefix: wire.MakeNameKey(table), Limit: MaxListEntries})
+	for _, value := range page.GetValues() {
+		entry := &wire.FileReference{}
+		if err := decodeRecord(value, entry); err != nil {
+			return nil, false, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, page.GetIsTruncated(), err
+}
+
+func (s *shard) settleReferences(ctx context.Context, command *wire.SettleReferences) error {
+	_, err := s.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}})
+	return err
+}
+
+func (s *shard) abortReferences(ctx context.Context, cutoff time.Time, entries []*wire.FileReference) ([]*wire.FileReference, error) {
+	result, err := s.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AbortReferences{
+		AbortReferences: &wire.AbortReferences{BeforeMs: cutoff.UnixMilli(), References: entries},
+	}})
+	return result.GetReferences(), err
+}
+
+// releaseReferences removes from their files the references that nameShard has released.
+func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
+	for {
+		entries, hasMore, err := nameShard.readReferences(ctx, wire.NameTable_NAME_TABLE_RELEASED)
+		groups := map[*shard][]*wire.FileReference{}
+		for _, entry := range entries {
+			fileShard := s.getFileShard(entry)
+			groups[fileShard] = append(groups[fileShard], entry)
+		}
+		var removed []*wire.FileReference
+		for fileShard, group := range groups {
+			settleErr := fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: group})
+			if err = errors.Join(err, settleErr); settleErr == nil {
+				removed = append(removed, group...)
+			}
+		}
+		if len(removed) > 0 {
+			err = errors.Join(err, nameShard.settleReferences(ctx, &wire.SettleReferences{Forgotten: removed}))
+		}
+		if err != nil || !hasMore {
+			return err
+		}
+	}
+}
+
+// removeLeakedReferences checks each of fileShard's references once, when it is older than cutoff.
+func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fileShard *shard, cutoff time.Time) error {
+	for {
+		entries, _, err := fileShard.readReferences(ctx, wire.NameTable_NAME_TABLE_UNCONFIRMED)
+		entries = slices.DeleteFunc(entries, func(entry *wire.FileReference) bool {
+			return wire.GetReferenceTime(entry.Reference) >= cutoff.UnixMilli()
+		})
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		groups := map[uint32][]*wire.FileReference{}
+		for _, entry := range entries {
+			index := wire.GetReferenceShard(entry.Reference)
+			if int(index) >= len(shards) {
+				return fmt.Errorf("reference %x names shard %d of %d", entry.Reference, index, len(shards))
+			}
+			groups[index] = append(groups[index], entry)
+		}
+		command := &wire.SettleReferences{Confirmed: entries}
+		for index, group := range groups {
+			aborted, err := shards[index].abortReferences(ctx, cutoff, group)
+			if err == nil {
+				err = s.pinFilesOfLostNames(ctx, shards[index], fileShard, aborted)
+			}
+			if err != nil {
+				return err
+			}
+			command.Removed = append(command.Removed, aborted...)
+		}
+		if err := fileShard.settleReferences(ctx, command); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package names
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// replacedReferenceTimeout bounds the delay of a committed write while the shard of the file that it replaced is down.
+const replacedReferenceTimeout = 2 * time.Second
+
+// maxKeyedUploads bounds the failed attempts of one request that a write steps over. Its later uploads have no key.
+const maxKeyedUploads = maxAttempts / 2
+
+// objectWrite gives a key, or a part of an upload, its content. Every operation that reports such content as stored
+// ends with writeObject, so each has committed a reference of its own, even to a name that was there already: after a
+// restore, that name's reference may be on no file.
+type objectWrite struct {
+	// change has the new object, without its reference.
+	change *wire.ChangeName
+	// upload has the content to store. It is nil if the object names a stored file.
+	upload *gateway.Upload
+	// source is the name that a copy reads.
+	source Name
+	// requestKey, if not nil, replaces the request key that is derived from change.
+	requestKey []byte
+	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
+	// the current object or nil, and must refuse one with other content. An object that it accepts keeps its description.
+	checkExisting func(existing *Object) error
+}
+
+func newPutChange(name Name, object *Object, condition *Condition) *wire.ChangeName {
+	return &wire.ChangeName{Kind: wire.ChangeName_KIND_PUT, Bucket: name.Bucket, Key: name.Key, Object: object, Condition: condition}
+}
+
+// writeObject returns the object that was committed. It fails with gateway.ErrNotFound if there is no upload, and the
+// file was deleted.
+func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *wire.NameResult, error) {
+	name := Name{write.change.Bucket, write.change.Key}
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if object, upload := write.change.Object, write.upload; upload != nil {
+		fileID := s.config.Key.ComputeFileID(upload.SHA256)
+		object.Sha256, object.FileId, object.Size, object.FileSize = bytes.Clone(upload.SHA256[:]), fileID[:], upload.Size, upload.Size
+	}
+	if err := write.applyLimits(ctx); err != nil {
+		return nil, nil, err
+	}
+	switch {
+	case write.requestKey != nil:
+		write.change.RequestKey = write.requestKey
+	// Whether a completion has an upload depends on the file's copies, and its upload ID identifies the content.
+	case write.upload != nil && write.change.Object.UploadId == "":
+		s.setRequestKey(ctx, write.change, write.upload.SHA256)
+	default:
+		s.setRequestKey(ctx, write.change, write.source)
+	}
+	uploadKey := deriveUploadKey(write.change.RequestKey)
+	for attempt := range maxAttempts {
+		if attempt == maxKeyedUploads {
+			uploadKey = nil
+		}
+		change, err := s.planChange(ctx, shard, write)
+		if err == nil {
+			err = s.addReference(ctx, shard, change.Object, write.upload, uploadKey)
+		}
+		if errors.Is(err, gateway.ErrStoredByEarlierAttempt) {
+			// That attempt has either committed the name, or failed and released its file.
+			if result, err := s.findEarlierResult(ctx, shard, change); !errors.Is(err, ErrConditionFailed) {
+				return result.GetObject(), result, err
+			}
+			uploadKey = deriveUploadKey(uploadKey)
+			continue
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		result, err := s.commitChange(ctx, shard, change, nil)
+		if err == nil {
+			unused := result.References
+			if result.IsRepeated && result.HasReleased {
+				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
+			}
+			s.removeReplacedReferences(ctx, unused)
+			return cmp.Or(result.Object, change.Object), result, nil
+		}
+		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
+			return nil, nil, err
+		}
+	}
+	return nil, nil, newContentionError(name)
+}
+
+// deriveUploadKey returns the request key under which the file's shard records a write's upload. key is that of the
+// change, that of an upload which got no name, or nil.
+func deriveUploadKey(key []byte) []byte {
+	if key == nil {
+		return nil
+	}
+	digest := sha256.Sum256(key)
+	return digest[:]
+}
+
+// findEarlierResult returns the result of the attempt that has committed change, or else ErrConditionFailed. It sends
+// the change with a condition that is always false, because a shard looks up the request key first.
+func (s *Store) findEarlierResult(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	query := proto.CloneOf(change)
+	query.Condition = &Condition{Reference: query.Object.Reference}
+	return s.commitChange(ctx, shard, query, nil)
+}
+
+// removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the
+// references are released in the background.
+func (s *Store) removeReplacedReferences(ctx context.Context, entries []*wire.FileReference) {
+	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
+	defer cancel()
+	for _, entry := range entries {
+		_ = s.getFileShard(entry).settleReferences(ctx, &wire.SettleReferences{Removed: []*wire.FileReference{entry}})
+	}
+}
+
+// planChange returns the change that executes write on the key's current state.
+func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite) (*wire.ChangeName, error) {
+	if write.checkExisting == nil {
+		return write.change, nil
+	}
+	change, existing := proto.CloneOf(write.change), &Object{}
+	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+	if !change.IsObjectChange() {
+		key = wire.MakePartKey(change.UploadId, change.PartNumber)
+	}
+	if isFound, err := shard.readRecord(ctx, key, existing); err != nil {
+		return nil, err
+	} else if !isFound {
+		change.Condition = &Condition{IsAbsent: true}
+		return change, write.checkExisting(nil)
+	}
+	if err := write.checkExisting(existing); err != nil {
+		return nil, err
+	}
+	// Concurrent equal writes change only the reference, so the first condition holds for all of them.
+	if change.Condition = (&Condition{IsEqual: true}); !s.hasCatalogVersion3() {
+		change.Condition = &Condition{Reference: existing.Reference}
+	}
+	if completed := change.Object; completed.UploadId != "" {
+		existing.UploadId, existing.CompletionDigest = completed.UploadId, completed.CompletionDigest
+	}
+	change.Object = existing
+	return change, nil
+}
+
+// addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
+// uploadKey comes from deriveUploadKey.
+func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) error {
+	object.Reference = wire.NewReference(nameShard.index, time.Now())
+	if upload == nil {
+		entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
+		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
+		if err != nil {
+			s.cancelChange(nameShard, object.FileId, object.Reference)
+		} else if result.Status != wire.NameResult_STATUS_OK {
+			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
+		}
+		return err
+	}
+	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
+	if errors.Is(err, gateway.ErrRefused) {
+		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
+	}
+	if err != nil {
+		return err
+	}
+	return s.replaceOldReference(ctx, nameShard, object)
+}
+
+// replaceOldReference gives object a new reference and releases its present one, if the sweep may soon abort that.
+func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, object *Object) error {
+	if time.Since(time.UnixMilli(wire.GetReferenceTime(object.Reference))) <= referenceTimeout/2 {
+		return nil
+	}
+	defer s.cancelChange(nameShard, object.FileId, object.Reference)
+	err := s.addReference(ctx, nameShard, object, nil, nil)
+	if errors.Is(err, gateway.ErrNotFound) {
+		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
+	}
+	return err
+}
+
+// getFileShard requires that listShards has succeeded.
+func (s *Store) getFileShard(entry *wire.FileReference) *shard {
+	shards := *s.shards.Load()
+	return shards[wire.GetFileShard(crypt.FileID(entry.FileId), uint32(len(shards)))]
+}

@@ -1,5 +1,0 @@
-//go:build race
-
-package hub
-
-import _ "github.com/selwyn-commons/holdfast/internal/testutil/singlethread"

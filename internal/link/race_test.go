@@ -1,5 +1,0 @@
-//go:build race
-
-package link
-
-import _ "github.com/selwyn-commons/holdfast/internal/testutil/singlethread"

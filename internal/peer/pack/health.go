@@ -1,0 +1,313 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// stallTimeout is the age of an unfinished disk operation at which the disk counts as stalled.
+	stallTimeout = 10 * time.Second
+	// minProbeInterval bounds the rate of probes, which GetHealth triggers.
+	minProbeInterval = 2 * time.Second
+	// syncProbeInterval is the time between the probes of a healthy disk that also write and sync.
+	syncProbeInterval = 30 * time.Second
+	// idleTimeout is the time without a request after which probes stop writing, so that the disk can spin down.
+	idleTimeout = 2 * time.Minute
+
+	probeFileName   = "probe"
+	reserveFileName = "reserve"
+	// reserveFileBytes is disk space that is held back for tombstones and the peer's settings.
+	reserveFileBytes = 128 << 10
+	minKeptFreeBytes = 1 << 20
+	// A store accepts new volumes while the disk has minAcceptingBytes beyond the space that it keeps free.
+	minAcceptingBytes = 3 << 20
+	// A store accepts new volumes while 1/quotaHeadroomDivisor of its quota, or maxQuotaHeadroom, is unused.
+	quotaHeadroomDivisor = 32
+	maxQuotaHeadroom     = 256 << 20
+)
+
+// GetHealth returns the last known health without touching the disk, and triggers a probe in the background.
+func (s *Store) GetHealth() *wire.PeerHealth {
+	syncutil.Notify(s.probeWakeup)
+	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
+	return &wire.PeerHealth{
+		Serving:          isServing,
+		Accepting:        isServing && !s.isReadOnly.Load() && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
+		UsedBytes:        s.usedBytes.Load(),
+		InventoryVersion: s.inventoryVersion.Load(),
+	}
+}
+
+func (s *Store) isIdle() bool {
+	return time.Since(s.openTime)-time.Duration(s.lastRequestTime.Load()) >= idleTimeout
+}
+
+func (s *Store) isNearQuota() bool {
+	quotaBytes := s.quotaBytes.Load()
+	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
+}
+
+// reserveBytes adds size to usedBytes and unwrittenBytes, or fails with CodeFull.
+func (s *Store) reserveBytes(size int64) error {
+	if s.isLoading() {
+		return errIndexNotLoaded
+	}
+	s.reserveMu.Lock()
+	defer s.reserveMu.Unlock()
+	if err := s.checkFreeBytes(size); err != nil {
+		return err
+	}
+	if usedBytes, quotaBytes := s.usedBytes.Load(), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes+size > quotaBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes, quotaBytes)
+	}
+	s.usedBytes.Add(size)
+	s.unwrittenBytes.Add(size)
+	return nil
+}
+
+func (s *Store) releaseBytes(size int64) {
+	s.usedBytes.Add(-size)
+	s.unwrittenBytes.Add(-size)
+}
+
+// getAvailableBytes returns the disk's free space, less what the unfinished files will fill.
+func (s *Store) getAvailableBytes() (int64, error) {
+	unwrittenBytes := s.unwrittenBytes.Load() // Read first, so that a concurrent part is never omitted from both.
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	return freeBytes - unwrittenBytes, err
+}
+
+// checkFreeBytes asks a disk that is far from full only once for each maxUncheckedBytes.
+func (s *Store) checkFreeBytes(size int64) error {
+	const maxUncheckedBytes, minUncheckedFreeBytes = 4 << 20, 8 << 30
+	if s.uncheckedBytes.Add(-size) >= 0 {
+		return nil
+	}
+	freeBytes, err := s.getAvailableBytes()
+	keptFreeBytes := s.keptFreeBytes.Load()
+	if err == nil && freeBytes < size+keptFreeBytes {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; the disk has %d free, of which %d stay unused", size, freeBytes, keptFreeBytes)
+	}
+	if err == nil && freeBytes >= size+keptFreeBytes+minUncheckedFreeBytes {
+		s.uncheckedBytes.Store(maxUncheckedBytes)
+	}
+	return nil
+}
+
+// checkDirectory fails if the pack directory is no longer the one that the store opened.
+func (s *Store) checkDirectory() error {
+	file := s.probeFile.Load()
+	if file == nil {
+		return nil
+	}
+	if err := (*file).CheckLinked(); err != nil {
+		s.setFailing(err)
+		return link.Errorf(link.CodeUnavailable, "directory %s was deleted or replaced: %v", s.directory, err)
+	}
+	return nil
+}
+
+func (s *Store) setFailing(err error) {
+	if wasFailing := s.isFailing.Swap(err != nil); err != nil && !wasFailing {
+		s.logger.Error("disk is failing", "directory", s.directory, "error", err)
+	} else if err == nil && wasFailing {
+		s.logger.Info("disk has recovered", "directory", s.directory)
+	}
+}
+
+func (s *Store) runProbes(ctx context.Context) {
+	syncTime, wasNearQuota, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false, false
+	for probeTime := (time.Time{}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.probeWakeup:
+		}
+		if time.Since(probeTime) < minProbeInterval {
+			continue
+		}
+		probeTime = time.Now()
+		err := s.checkDirectory()
+		isReplaced := err != nil && s.hasStoreFiles()
+		if isReplaced && wasReplaced {
+			syncutil.Notify(s.replaced)
+		}
+		if wasReplaced = isReplaced; err != nil {
+			continue
+		}
+		if isSuspect := s.hasRecentError.Swap(false) || s.isFailing.Load(); isSuspect || probeTime.After(syncTime) {
+			syncTime = probeTime.Add(syncProbeInterval)
+			if isSuspect || s.isReadOnly.Load() || !s.isIdle() {
+				err = s.checkDisk()
+			}
+			if err == nil {
+				err = s.findChangedPacks()
+			}
+			s.setFailing(err)
+		} else if s.isReadOnly.Load() {
+			// Leaders omit this peer from uploads until it reports a writable disk.
+			s.setFailing(s.checkDisk())
+		}
+		s.updateFreeSpace()
+		isNearQuota := s.isNearQuota()
+		if isNearQuota && !wasNearQuota {
+			for _, p := range s.listPacks() {
+				s.scheduleMaintenance(p)
+			}
+		}
+		wasNearQuota = isNearQuota
+	}
+}
+
+// Replaced returns a channel that is signalled whenever two probes in a row find another pack directory at the store's
+// path. The store never uses that directory; the caller may close it and open a new one.
+func (s *Store) Replaced() <-chan struct{} { return s.replaced }
+
+func (s *Store) hasStoreFiles() bool {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	return err == nil && slices.ContainsFunc(names, isStoreFile)
+}
+
+// openProbeFile opens the file whose identity stands for the directory's.
+func (s *Store) openProbeFile() error {
+	path := filepath.Join(s.directory, probeFileName)
+	file, err := s.fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.fileSystem.Create(path)
+	}
+	if err == nil {
+		s.probeFile.Store(&file)
+	}
+	return err
+}
+
+// checkDisk returns an error if the disk is failing. A read-only disk is not, unless reads of several packs in a row have failed.
+func (s *Store) checkDisk() error {
+	err := s.probeDisk()
+	if wasReadOnly := s.isReadOnly.Swap(IsReadOnly(err)); IsReadOnly(err) && !wasReadOnly {
+		s.logger.Error("disk is read-only, so the peer takes and removes no copies", "directory", s.directory, "error", err)
+	}
+	if IsReadOnly(err) && s.failedPackCount.Load() < maxFailedPacks {
+		return nil
+	}
+	return err
+}
+
+// probeDisk writes, syncs and reads one slot. A full disk is not a failing one.
+func (s *Store) probeDisk() (err error) {
+	s.probeMu.Lock()
+	defer s.probeMu.Unlock()
+	if s.probeFile.Load() == nil {
+		err = s.openProbeFile()
+	}
+	if err == nil {
+		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
+		if err = writeAt(file, buffer, 0); err == nil {
+			err = errors.Join(file.Sync(), readPadded(file, buffer, 0))
+		}
+	}
+	if IsDiskFull(err) {
+		return nil
+	}
+	return err
+}
+
+// findChangedPacks has the packs reloaded that another program has deleted or put back. It reads only the directory and
+// file attributes, which the operating system caches.
+func (s *Store) findChangedPacks() error {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	s.hasReserve.Store(slices.Contains(names, reserveFileName))
+	for _, p := range s.listRegisteredPacks() {
+		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
+			p.verifyIndex()
+		}
+	}
+	for _, name := range names {
+		if volumeID, ok := parsePackName(name); ok && !s.isLoading() {
+			s.getOrCreatePack(volumeID).findReturnedFile()
+		}
+	}
+	return nil
+}
+
+// findReturnedFile fails a pack without copies if its file has bytes that the store did not write.
+func (p *pack) findReturnedFile() {
+	if !p.writeMu.TryRLock() {
+		return
+	}
+	defer p.writeMu.RUnlock()
+	p.mu.Lock()
+	isEmpty := p.failure == nil && len(p.writes) == 0 && !slices.ContainsFunc(p.entries, hasExtent)
+	p.mu.Unlock()
+	if !isEmpty {
+		return
+	}
+	p.lockCommits() // createFile holds it until the size includes the new file.
+	defer p.unlockCommits()
+	// A cached handle may be that of a replaced file.
+	if file, err := p.store.fileSystem.Open(p.path); err == nil {
+		if err := p.checkFileSize(file); errors.Is(err, fs.ErrNotExist) {
+			p.setFailure(err)
+		}
+		_ = file.Close()
+	}
+}
+
+// updateFreeSpace also recreates the reserve file once there is room for it.
+func (s *Store) updateFreeSpace() {
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	isLow := err == nil && freeBytes < s.keptFreeBytes.Load()+minAcceptingBytes
+	if !isLow && !s.hasReserve.Load() {
+		isLow = IsDiskFull(s.createReserve())
+	}
+	s.isLowOnSpace.Store(isLow)
+}
+
+func (s *Store) createReserve() error {
+	path := filepath.Join(s.directory, reserveFileName)
+	if err := removeIfExists(s.fileSystem, path); err != nil {
+		return err
+	}
+	file, err := s.fileSystem.Create(path)
+	if err != nil {
+		return err
+	}
+	content := make([]byte, reserveFileBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // Zeros would occupy nothing on a compressing file system.
+	if err := errors.Join(writeAt(file, content, 0), file.Close()); err != nil {
+		return errors.Join(err, s.fileSystem.Remove(path))
+	}
+	s.hasReserve.Store(true)
+	return nil
+}
+
+func (s *Store) releaseReserve() {
+	s.hasReserve.Store(false)
+	s.isLowOnSpace.Store(true)
+	_ = s.fileSystem.Remove(filepath.Join(s.directory, reserveFileName))
+}
+
+// WriteWithReserve calls write. If the disk is full, it deletes the reserve file of dataDirectory and calls write again.
+// An open store recreates the file once there is room.
+func WriteWithReserve(dataDirectory string, write func() error) error {
+	err := write()
+	if IsDiskFull(err) && os.Remove(filepath.Join(dataDirectory, packDirectoryName, reserveFileName)) == nil {
+		return write()
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+)
+
+// CopyStatus is the result of verifying one stored copy.
+type CopyStatus struct {
+	FileID crypt.FileID
+	Intact bool
+}
+
+// Inspect verifies every copy in dataDirectory. It writes nothing and takes no lock, so a peer may be running.
+func Inspect(dataDirectory string) ([]CopyStatus, error) {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	}
+	directory := filepath.Join(dataDirectory, packDirectoryName)
+	names, err := OSFileSystem{}.ListDirectory(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	copies := []CopyStatus{}
+	for _, name := range names {
+		volumeID, ok := parsePackName(name)
+		if !ok {
+			continue
+		}
+		// The open file stays consistent when a compaction renames another over it.
+		file, err := openForInspection(filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		var saved []record
+		if indexCopy, err := os.Open(getIndexCopyPath(file.Name())); err == nil {
+			saved, _ = readIndexCopy(indexCopy, volumeID) // The records before an error are usable.
+			_ = indexCopy.Close()
+		}
+		found, err := inspectPack(zeroFillingReader{file, osFile{File: file}.GetSize}, volumeID, saved)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
+		}
+		copies = append(copies, found...)
+	}
+	return copies, nil
+}
+
+// openForInspection waits for a running peer's rename of the file, during which Windows refuses to open it.
+func openForInspection(path string) (*os.File, error) {
+	const timeout, retryDelay = 2 * time.Second, 10 * time.Millisecond
+	for start := time.Now(); ; time.Sleep(retryDelay) {
+		if file, err := os.Open(path); !fsutil.IsInUse(err) || time.Since(start) > timeout {
+			return file, err
+		}
+	}
+}
+
+// inspectPack reads the index again after a failed verification, because a running peer may have removed or
+// replaced the copy and reclaimed its space.
+func inspectPack(file io.ReaderAt, volumeID uint64, saved []record) ([]CopyStatus, error) {
+	isIntact := map[int64]bool{} // by extent offset
+	for {
+		log, err := readLog(file, volumeID)
+		if err != nil {
+			return nil, err
+		}
+		var copies []CopyStatus
+		hasNewFailure := false
+		loaded := buildIndex(log.records)
+		if _, err := loaded.restoreLostRecords(log, saved, file); err != nil {
+			return nil, err
+		}
+		for _, entry := range loaded.entries {
+			if !hasExtent(entry) {
+				continue
+			}
+			if _, isVerified := isIntact[entry.offset]; !isVerified {
+				if isIntact[entry.offset], err = entry.verifyExtent(file); err != nil {
+					return nil, err
+				}
+				hasNewFailure = hasNewFailure || !isIntact[entry.offset]
+			}
+			copies = append(copies, CopyStatus{FileID: entry.fileID, Intact: isIntact[entry.offset]})
+		}
+		if !hasNewFailure {
+			return copies, nil
+		}
+	}
+}

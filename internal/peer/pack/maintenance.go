@@ -1,0 +1,277 @@
+package pack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// retryInterval is the delay after failed maintenance, and the first delay of a backoff.
+	retryInterval = 10 * time.Second
+	// writeTimeout ends a partial write that receives no part.
+	writeTimeout = 2 * time.Minute
+	// stagingTimeout ends a staged pack that receives no part.
+	stagingTimeout = time.Hour
+
+	// A pack with at most smallPackBytes of live data is compacted for any garbage. A larger one is compacted when
+	// garbage exceeds 1/garbageDivisor of its live data, or when the store lacks space.
+	smallPackBytes = 32 << 20
+	garbageDivisor = 16
+	// A compaction waits one second per compactionBytesPerSecond of live data, which batches deletes and bounds the
+	// rate at which one pack is rewritten.
+	compactionBytesPerSecond = 8 << 20
+
+	holeAlignment = 4096
+)
+
+// pendingWork is what maintenance has yet to do for a pack.
+type pendingWork struct {
+	garbageTime      time.Time // when the oldest garbage arose; zero if there is none
+	retryTime        time.Time
+	reload           backoff // of a salvaged pack
+	compaction       backoff // after a failure that is not due to a full disk
+	needsPunch       bool
+	needsRewrite     bool // the index on disk is damaged
+	hasUnsavedDamage bool
+}
+
+// noteGarbage requires mu.
+func (p *pack) noteGarbage() {
+	if p.pendingWork.garbageTime.IsZero() {
+		p.pendingWork.garbageTime = time.Now()
+	}
+	p.pendingWork.needsPunch = true
+	p.store.scheduleMaintenance(p)
+}
+
+func (s *Store) scheduleMaintenance(p *pack) {
+	s.pendingMu.Lock()
+	s.pendingPacks[p] = struct{}{}
+	s.pendingMu.Unlock()
+	syncutil.Notify(s.maintenanceWakeup)
+}
+
+// runMaintenance visits the packs that have pending work, and sets no timer while there are none.
+func (s *Store) runMaintenance(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.maintenanceWakeup:
+		}
+		if !syncutil.Sleep(ctx, maintenanceInterval) {
+			return
+		}
+		s.pendingMu.Lock()
+		packs := slices.Collect(maps.Keys(s.pendingPacks))
+		clear(s.pendingPacks)
+		s.pendingMu.Unlock()
+		slices.SortFunc(packs, compareVolumeIDs)
+		for _, p := range packs {
+			if ctx.Err() == nil && p.maintain(ctx) {
+				s.scheduleMaintenance(p)
+			}
+		}
+	}
+}
+
+// maintain does the work that is due, and reports whether more remains.
+func (p *pack) maintain(ctx context.Context) (isPending bool) {
+	p.mu.Lock()
+	for _, w := range p.writes {
+		if w.activeCount == 0 && time.Since(w.lastPartTime) > writeTimeout {
+			p.unregisterWrite(w)
+			p.noteGarbage()
+		}
+	}
+	hasWrites, failure, idleTime := len(p.writes) > 0, p.failure, time.Since(p.lastWriteTime)
+	isWaiting := p.isWaiting()
+	p.mu.Unlock()
+
+	hasReadErrors := !p.isStaged && p.retryFailedReads(ctx)
+	var err error
+	switch {
+	case p.isStaged && (failure != nil || idleTime > stagingTimeout):
+		p.discard()
+		return false
+	case p.isStaged:
+		return true
+	case failure != nil && isWaiting:
+		return true
+	case failure != nil:
+		err = p.reload()
+	case p.store.isReadOnly.Load():
+		return true
+	default:
+		p.punchHoles()
+		if isWaiting {
+			return true
+		}
+		if err = p.saveDamage(); err == nil {
+			isPending, err = p.compactIfDue(ctx)
+		}
+		err = cmp.Or(err, p.saveIndexCopy())
+	}
+	if err != nil && ctx.Err() == nil {
+		p.store.logger.Warn("pack maintenance failed", "path", p.path, "error", err)
+		p.mu.Lock()
+		// A pack that was just found deleted needs a reload, which has not failed yet.
+		if failure != nil || p.failure == nil || !errors.Is(err, fs.ErrNotExist) {
+			p.pendingWork.retryTime = time.Now().Add(retryInterval)
+		}
+		p.mu.Unlock()
+	}
+	return isPending || hasWrites || hasReadErrors || err != nil
+}
+
+// isWaiting reports whether failed maintenance must not be repeated yet. It requires mu.
+func (p *pack) isWaiting() bool {
+	return time.Now().Before(p.pendingWork.retryTime) || p.pendingWork.reload.isWaiting()
+}
+
+func (p *pack) reload() error {
+	p.writeMu.Lock()
+	defer p.writeMu.Unlock()
+	if err := p.store.checkDirectory(); err != nil {
+		return err
+	}
+	p.needsDirectorySync = true
+	if err := p.syncDirectory(); err != nil && !IsReadOnly(err) {
+		return err
+	}
+	if err := p.load(); err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.isSalvaged && len(p.listGenerations()) > 0 {
+			p.pendingWork.reload.recordFailure()
+		}
+		return err
+	}
+	p.store.inventoryVersion.Add(1)
+	return nil
+}
+
+// saveDamage records which copies are damaged, so that a restart does not return them to the inventory.
+func (p *pack) saveDamage() error {
+	p.writeMu.RLock()
+	defer p.writeMu.RUnlock()
+	var damaged []record
+	p.mu.Lock()
+	if p.pendingWork.hasUnsavedDamage {
+		damaged, p.pendingWork.hasUnsavedDamage = p.selectEntries(kindDamaged), false
+	}
+	p.mu.Unlock()
+	if len(damaged) == 0 {
+		return nil
+	}
+	err := p.commitRecords(damaged...)
+	if err != nil {
+		p.mu.Lock()
+		p.pendingWork.hasUnsavedDamage = true
+		p.mu.Unlock()
+	}
+	return err
+}
+
+type span struct{ offset, length int64 }
+
+// visitLiveSpans visits the header, the index blocks and the extents. It requires mu, and commitLock or writeMu exclusively.
+func (p *pack) visitLiveSpans(visit func(span)) {
+	visit(span{0, min(p.size, firstBlockOffset)})
+	for blockIndex, offset := range p.log.blockOffsets {
+		visit(span{offset, getBlockSize(blockIndex)})
+	}
+	for i := range p.entries {
+		if entry := &p.entries[i]; hasExtent(*entry) {
+			visit(span{entry.offset, entry.getExtentSize()})
+		}
+	}
+	for _, w := range p.writes {
+		if w.target.offset != 0 && p.findEntry(w.target.fileID).offset != w.target.offset {
+			visit(span{w.target.offset, w.target.getExtentSize()})
+		}
+	}
+}
+
+func (p *pack) computeLiveBytes() (liveBytes int64) {
+	p.visitLiveSpans(func(live span) { liveBytes += live.length })
+	return liveBytes
+}
+
+// punchHoles returns garbage to the file system without needing free space. Compaction covers for a failure.
+func (p *pack) punchHoles() {
+	p.writeMu.RLock()
+	defer p.writeMu.RUnlock()
+	p.punchGarbage()
+}
+
+// punchGarbage is punchHoles for a caller that holds writeMu.
+func (p *pack) punchGarbage() {
+	var spans []span
+	p.lockCommits()
+	p.mu.Lock()
+	if p.pendingWork.needsPunch && p.size > 0 && p.failure == nil {
+		p.visitLiveSpans(func(live span) { spans = append(spans, live) })
+		spans, p.pendingWork.needsPunch = append(spans, span{p.size, 0}), false
+	}
+	p.mu.Unlock()
+	// A file that was restored underneath has other offsets, and an unsynced rename may be undone.
+	isSafe := len(spans) > 0 && p.withFile(p.checkUnchanged) == nil && p.syncDirectory() == nil
+	p.unlockCommits()
+	if !isSafe {
+		return
+	}
+	slices.SortFunc(spans, func(left, right span) int { return cmp.Compare(left.offset, right.offset) })
+	_ = p.withFile(func(file File) error {
+		var liveEnd int64
+		for _, live := range spans {
+			if start, end := alignUp(liveEnd, holeAlignment), live.offset/holeAlignment*holeAlignment; start < end {
+				if err := file.PunchHole(start, end-start); err != nil {
+					return err
+				}
+			}
+			liveEnd = max(liveEnd, live.offset+live.length)
+		}
+		return nil
+	})
+}
+
+func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
+	p.writeMu.RLock()
+	p.lockCommits()
+	p.mu.Lock()
+	liveBytes := p.computeLiveBytes()
+	garbageBytes, unfinishedBytes, pending := p.size-liveBytes, p.computeUnfinishedBytes(), p.pendingWork
+	if garbageBytes <= 0 {
+		p.pendingWork.garbageTime = time.Time{}
+	}
+	p.mu.Unlock()
+	p.unlockCommits()
+	p.writeMu.RUnlock()
+
+	shouldCompact := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isNearQuota())
+	if !shouldCompact && !pending.needsRewrite {
+		return false, nil
+	}
+	delay := time.Duration(liveBytes/compactionBytesPerSecond) * time.Second
+	if pending.compaction.isWaiting() || unfinishedBytes > maxRelocatedBytes || (garbageBytes < liveBytes && time.Since(pending.garbageTime) < delay) {
+		return true, nil
+	}
+	if freeBytes, err := p.store.getAvailableBytes(); err == nil && freeBytes < liveBytes {
+		return true, nil
+	}
+	if err = p.compact(ctx); err != nil && !IsDiskFull(err) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.pendingWork.compaction.recordFailure()
+	}
+	return false, err
+}

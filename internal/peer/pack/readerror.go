@@ -1,0 +1,139 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// maxBackoffSteps is how often retryInterval doubles for work that keeps meeting I/O errors. A copy that is still
+// unreadable after the longest delay is left to the scrubber.
+const maxBackoffSteps = 7
+
+// maxFailedPacks is the number of unreadable packs in a row at which a read-only disk counts as failing.
+const maxFailedPacks = 4
+
+// backoff delays the repetition of failed work.
+type backoff struct {
+	failureCount int
+	retryTime    time.Time
+}
+
+func (b *backoff) isWaiting() bool { return time.Now().Before(b.retryTime) }
+
+func (b *backoff) recordFailure() {
+	b.retryTime = time.Now().Add(retryInterval << min(b.failureCount, maxBackoffSteps))
+	b.failureCount++
+}
+
+// readError is a range of a copy whose read met an I/O error. The pack's mu guards its backoff.
+type readError struct {
+	failedRange span
+	// isAssumed is set for a copy that was loaded with a mark, whose cause is unknown.
+	isAssumed bool
+	backoff
+}
+
+// noteReadError has maintenance read a range again, and returns the error for the request that failed to read it.
+//
+// An I/O error is no damage: the drive may be unplugged, or the next read may succeed. Only a copy that has left the
+// inventory answers CodeCorrupt, which makes a gateway ask for its other chunks one by one.
+func (p *pack) noteReadError(entry record, failedRange span, cause error) error {
+	if errors.Is(cause, fs.ErrNotExist) {
+		return cause
+	}
+	p.store.hasRecentError.Store(true)
+	syncutil.Notify(p.store.probeWakeup)
+	if entry.kind == kindDamaged && !p.store.isFailing.Load() {
+		return link.Errorf(link.CodeCorrupt, "file %s in volume %016x is unreadable: %v", entry.fileID, p.volumeID, cause)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if entry.kind == kindCopy && p.readErrors[entry.fileID] == nil {
+		if p.readErrors == nil {
+			p.readErrors = map[crypt.FileID]*readError{}
+		}
+		p.readErrors[entry.fileID] = &readError{failedRange: failedRange}
+		p.store.scheduleMaintenance(p)
+		if p.store.lastFailedPack.Swap(p) != p {
+			p.store.failedPackCount.Add(1)
+		}
+	}
+	return cause
+}
+
+// scheduleMarkedCopyReads has maintenance verify the marked copies that lie within fileSize. A pack does not store the cause
+// of a mark, so each counts as unreadable until a read finds it intact or damaged. It requires mu.
+func (p *pack) scheduleMarkedCopyReads(fileSize int64) {
+	for _, entry := range p.selectEntries(kindDamaged) {
+		if entry.getDataOffset()+entry.size > fileSize {
+			continue
+		}
+		if p.readErrors == nil {
+			p.readErrors = map[crypt.FileID]*readError{}
+			p.store.scheduleMaintenance(p)
+		}
+		p.readErrors[entry.fileID] = &readError{isAssumed: true}
+	}
+}
+
+func (p *pack) hasReadErrors() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.readErrors) > 0
+}
+
+// retryFailedReads repeats the failed reads that are due, and reports whether any remain.
+func (p *pack) retryFailedReads(ctx context.Context) (isPending bool) {
+	p.mu.Lock()
+	due := maps.Clone(p.readErrors)
+	maps.DeleteFunc(due, func(_ crypt.FileID, failed *readError) bool { return failed.isWaiting() })
+	p.mu.Unlock()
+	// A read of a bad sector can take many seconds, and other packs wait for their maintenance.
+	deadline := time.Now().Add(maintenanceInterval)
+	for fileID, failed := range due {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			break
+		}
+		isFinished := p.retryRead(ctx, fileID, failed)
+		p.mu.Lock()
+		if failed.recordFailure(); isFinished {
+			if delete(p.readErrors, fileID); failed.isAssumed && len(p.readErrors) == 0 {
+				// The inventory at the peer's connection was incomplete, and a recovery waits for the next.
+				p.store.inventoryVersion.Add(1)
+			}
+		}
+		p.mu.Unlock()
+	}
+	return p.hasReadErrors()
+}
+
+// retryRead takes a copy out of the inventory if it is still unreadable although the disk works, and returns it once
+// all of it has been verified.
+func (p *pack) retryRead(ctx context.Context, fileID crypt.FileID, failed *readError) (isFinished bool) {
+	entry, _ := p.findStoredCopy(record{fileID: fileID})
+	buffer, err := p.readRange(fileID, failed.failedRange.offset, failed.failedRange.length, nil)
+	if entry.kind == kindDamaged {
+		for offset := int64(0); offset < entry.size && err == nil; offset += scanSize {
+			if err = ctx.Err(); err == nil {
+				if buffer, err = p.readRange(fileID, offset, scanSize, buffer); err != nil {
+					failed.failedRange = span{offset, scanSize}
+				}
+			}
+		}
+		return err == nil && p.restoreCopy(entry) || failed.isAssumed && errors.Is(err, errDamaged) || failed.failureCount > maxBackoffSteps
+	}
+	if !isFileSystemError(err) {
+		return true
+	}
+	if s := p.store; !s.isFailing.Load() && s.checkDirectory() == nil && s.checkDisk() == nil {
+		p.markDamaged(entry, err)
+	}
+	return false
+}

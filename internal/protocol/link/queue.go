@@ -1,0 +1,236 @@
+package link
+
+import (
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+)
+
+const (
+	// backgroundShare is the number of foreground turns after which waiting background traffic gets one turn.
+	// Without it, a link that reads saturate would never carry a repair.
+	backgroundShare = 16
+	// minFrameData keeps the last frame of a batch from carrying only a few bytes.
+	minFrameData = 256
+)
+
+// message is a request or response that waits to be sent.
+type message struct {
+	envelope
+	kind            frameType
+	header, payload []byte
+	// incoming is the call that a response completes; nil in a request.
+	incoming *incomingCall
+	isPooled bool
+	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
+	deadline    time.Time
+	isPostponed bool
+	// isDeferred is set if the request's deadline was at least DeferredDeadline away.
+	isDeferred bool
+
+	previous, next *message
+	sentSize       int
+	isQueued       bool
+}
+
+func (m *message) setBody(header, payload []byte) {
+	m.header, m.payload = header, payload
+	m.headerSize, m.payloadSize = uint32(len(header)), uint32(len(payload))
+}
+
+// appendFrame appends a frame with the message's next dataSize bytes.
+func (m *message) appendFrame(dst []byte, dataSize int) []byte {
+	dst, payload := m.beginFrame(dst, dataSize)
+	return append(dst, payload...)
+}
+
+// beginFrame is appendFrame, but returns the frame's part of the payload instead of appending it.
+func (m *message) beginFrame(dst []byte, dataSize int) (extended, payload []byte) {
+	if m.sentSize == 0 {
+		dst = appendEnvelope(appendFrameHeader(dst, m.kind, m.getLane(), envelopeSize+dataSize), &m.envelope)
+	} else {
+		dst = appendFrameHeader(dst, frameData, m.getLane(), dataSize)
+	}
+	header, payload := sliceBody(m.header, m.payload, m.sentSize, m.sentSize+dataSize)
+	m.sentSize += dataSize
+	return append(dst, header...), payload
+}
+
+// sliceBody returns the bytes from start to end of the concatenation of header and payload.
+func sliceBody(header, payload []byte, start, end int) (headerPart, payloadPart []byte) {
+	headerSize := len(header)
+	return header[min(start, headerSize):min(end, headerSize)], payload[max(start-headerSize, 0):max(end-headerSize, 0)]
+}
+
+// demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
+type demand struct {
+	urgent, foreground, background bool
+	// deadline is the earliest of the foreground messages, or zero. Only the writer sets it, for the Uplink.
+	deadline time.Time
+}
+
+func (d demand) hasBulk() bool { return d.foreground || d.background }
+
+// sendQueue schedules one connection's outgoing frames. The connection's mutex guards it.
+type sendQueue struct {
+	// control holds encoded frames. They precede all others, so an abort arrives before its lane's next message.
+	control []byte
+	lanes   [laneCount]struct{ head, tail *message }
+	// size is the unsent bytes of all messages.
+	size int
+	// occupied has one bit for each lane that has a message.
+	occupied uint32
+	// lastForegroundLane and lastBackgroundLane are the round-robin cursors.
+	lastForegroundLane, lastBackgroundLane uint8
+	// foregroundTurns counts the foreground frames that were sent while background traffic waited.
+	foregroundTurns int
+	uplink          *Uplink
+}
+
+func (q *sendQueue) getDemand() demand {
+	const priorityMask = 1<<sizeClassCount - 1
+	return demand{
+		urgent:     len(q.control) > 0 || q.lanes[smallLane].head != nil,
+		foreground: q.occupied>>firstForegroundLane&priorityMask != 0,
+		background: q.occupied>>firstBackgroundLane&priorityMask != 0,
+	}
+}
+
+func (q *sendQueue) push(m *message) {
+	m.isQueued = true
+	q.insert(m)
+	q.addQueuedBytes(m, m.getSize())
+}
+
+// insert links m into its lane, before the unstarted messages with later deadlines.
+func (q *sendQueue) insert(m *message) {
+	lane := &q.lanes[m.getLane()]
+	m.previous, m.next = lane.tail, nil
+	for m.previous != nil && m.previous.sentSize == 0 && m.previous.deadline.After(m.deadline) {
+		m.previous, m.next = m.previous.previous, m.previous
+	}
+	if m.previous == nil {
+		lane.head = m
+	} else {
+		m.previous.next = m
+	}
+	if m.next == nil {
+		lane.tail = m
+	} else {
+		m.next.previous = m
+	}
+	q.occupied |= 1 << m.getLane()
+}
+
+func (q *sendQueue) unlink(m *message) {
+	lane := &q.lanes[m.getLane()]
+	if m.previous == nil {
+		lane.head = m.next
+	} else {
+		m.previous.next = m.next
+	}
+	if m.next == nil {
+		lane.tail = m.previous
+	} else {
+		m.next.previous = m.previous
+	}
+	if lane.head == nil {
+		q.occupied &^= 1 << m.getLane()
+	}
+}
+
+// remove unlinks a queued message, and aborts it if it is partly sent.
+func (q *sendQueue) remove(m *message) {
+	q.unlink(m)
+	if m.sentSize > 0 && m.sentSize < m.getSize() {
+		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
+	}
+	q.addQueuedBytes(m, m.sentSize-m.getSize())
+	// A batch may refer to the payload of a started message, and recycles that of a finished one, which may be empty.
+	if m.isPooled && m.sentSize == 0 && m.getSize() > 0 {
+		bufferpool.Put(m.payload)
+	}
+	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
+}
+
+func (q *sendQueue) clear() {
+	for index := range q.lanes {
+		for q.lanes[index].head != nil {
+			q.remove(q.lanes[index].head)
+		}
+	}
+	q.control = nil
+}
+
+func (q *sendQueue) addQueuedBytes(m *message, delta int) {
+	q.size += delta
+	if q.uplink != nil && !m.isBackground {
+		q.uplink.queuedBytes.Add(int64(delta))
+		if m.isDeferred {
+			q.uplink.deferredBytes.Add(int64(delta))
+		}
+	}
+}
+
+// fill appends frames to the empty batch until it has about budget bytes; it exceeds the budget by less than 1 KiB.
+// It calls onSent for each message that it finishes, and reports whether it appended bulk data.
+func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*message)) (hasBulk bool) {
+	if len(q.control) > budget {
+		b.appendBytes(q.control[:budget])
+		q.control = q.control[budget:]
+		return false
+	}
+	b.appendBytes(q.control)
+	q.control = nil
+
+	smallBudget := budget
+	if allowBulk && q.getDemand().hasBulk() {
+		smallBudget /= 2
+	}
+	for b.size < smallBudget && q.lanes[smallLane].head != nil {
+		q.appendFrame(b, smallLane, maxSmallMessageSize, onSent)
+	}
+	for allowBulk && b.size < budget && q.getDemand().hasBulk() {
+		q.appendFrame(b, q.selectBulkLane(), min(max(budget-b.size, minFrameData), maxFrameData), onSent)
+		hasBulk = true
+	}
+	return hasBulk
+}
+
+func (q *sendQueue) appendFrame(b *batch, lane uint8, dataLimit int, onSent func(*message)) {
+	m := q.lanes[lane].head
+	dataSize := m.getSize() - m.sentSize
+	if dataSize >= dataLimit+minFrameData { // A short tail does not get a frame and a write of its own.
+		dataSize = dataLimit
+	}
+	b.appendFrame(m, dataSize)
+	q.addQueuedBytes(m, -dataSize)
+	if m.sentSize == m.getSize() {
+		q.remove(m)
+		onSent(m)
+	}
+}
+
+// selectBulkLane returns the next occupied bulk lane, or the one with the earliest deadline. At least one must exist.
+func (q *sendQueue) selectBulkLane() uint8 {
+	waiting := q.getDemand()
+	firstLane, cursor := uint8(firstForegroundLane), &q.lastForegroundLane
+	if waiting.background {
+		q.foregroundTurns++
+		if !waiting.foreground || q.foregroundTurns > backgroundShare {
+			firstLane, cursor, q.foregroundTurns = firstBackgroundLane, &q.lastBackgroundLane, 0
+		}
+	}
+	for {
+		*cursor = (*cursor + 1) % sizeClassCount
+		lane := firstLane + *cursor
+		head := q.lanes[lane].head
+		if head == nil {
+			continue
+		}
+		if firstLane == firstForegroundLane && !head.deadline.IsZero() && (head.next == nil || !head.next.deadline.IsZero()) {
+			lane, _ = q.findEarliestLane()
+		}
+		return lane
+	}
+}

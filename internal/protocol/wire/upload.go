@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"math"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// MaxBatchItems is the largest number of files in AppendFiles, and of writes in WriteBatch.
+const MaxBatchItems = 512
+
+// EncodeStatus converts the error of a batch's item, which may be nil.
+func EncodeStatus(err error) *ItemStatus {
+	if err == nil {
+		return nil
+	}
+	// A path in the message may have any bytes, but protobuf refuses to encode invalid UTF-8.
+	return &ItemStatus{Code: uint32(link.GetCode(err)), Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
+}
+
+// DecodeError reverses EncodeStatus.
+func (s *ItemStatus) DecodeError() error {
+	if s.GetCode() == uint32(link.CodeOK) {
+		return nil
+	}
+	return &link.Error{Code: link.Code(min(s.Code, math.MaxUint8)), Message: s.Message}
+}
