@@ -81,6 +81,9 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 	}
 	if !isStored {
 		options.Settings = localcluster.NewDefaultSettings(f.coordinatorCount)
+		if err := cliutil.ApplyRetentionVariable(options.Settings); err != nil {
+			return options, err
+		}
 	}
 	options.PublicRead = f.publicRead
 	if options.GatewayCacheBytes = int64(f.cacheBytes); f.cacheBytes == 0 {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (f *initFlags) prepareClusterFile() (*identity.ClusterFile, *wire.Settings,
 	}
 	settings := wire.NewDefaultSettings()
 	settings.ReplicaCount = wire.ChooseReplicaCount(len(clusterFile.CoordinatorAddresses))
-	if err := f.settings.Apply(settings); err != nil {
+	if err := cmp.Or(cliutil.ApplyRetentionVariable(settings), f.settings.Apply(settings)); err != nil {
 		return nil, nil, err
 	}
 	if _, err := wire.NewDirectory(clusterFile.CoordinatorAddresses, settings, &wire.Credential{}); err != nil {

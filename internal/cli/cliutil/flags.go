@@ -159,10 +159,11 @@ type SettingsFlags struct {
 	target, spare, floor                uint32
 	departureTimeout, heartbeatInterval time.Duration
 	maxVolumeBytes                      ByteSize
+	retention                           Retention
 }
 
-// AddSettingsFlags adds --shards, --replicas, --target, --spare, --floor, --departure-timeout, --heartbeat-interval
-// and --max-volume-bytes. defaults supplies the values shown in help.
+// AddSettingsFlags adds --shards, --replicas, --target, --spare, --floor, --departure-timeout, --heartbeat-interval,
+// --max-volume-bytes and --retention. defaults supplies the values shown in help.
 func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFlags {
 	f := &SettingsFlags{flags: flags, departureTimeout: defaults.GetDepartureTimeout(), maxVolumeBytes: ByteSize(defaults.MaxVolumeBytes)}
 	flags.Uint32Var(&f.shardCount, "shards", defaults.ShardCount, "number of catalog shards")
@@ -173,6 +174,8 @@ func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFl
 	flags.Var((*Duration)(&f.departureTimeout), "departure-timeout", "how long an offline peer's copies count toward the limit")
 	flags.DurationVar(&f.heartbeatInterval, "heartbeat-interval", defaults.GetHeartbeatInterval(), "time between a gateway's pings of a peer")
 	flags.Var(&f.maxVolumeBytes, "max-volume-bytes", "size at which a volume is closed to new files")
+	f.retention = Retention(defaults.GetRetention())
+	flags.Var(&f.retention, "retention", "how long deleted and overwritten objects are kept; 0s keeps none")
 	return f
 }
 
@@ -196,6 +199,8 @@ func (f *SettingsFlags) Apply(settings *wire.Settings) error {
 			settings.HeartbeatIntervalMs = f.heartbeatInterval.Milliseconds()
 		case "max-volume-bytes":
 			settings.MaxVolumeBytes = int64(f.maxVolumeBytes)
+		case "retention":
+			settings.SetRetention(time.Duration(f.retention))
 		}
 	})
 	return WithExitCode(ExitUsage, settings.Validate())

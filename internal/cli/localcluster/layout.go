@@ -153,6 +153,7 @@ func (l *layout) checkCompatibility(stored *layout) error {
 		{"departure timeout", l.Settings.GetDepartureTimeout(), stored.Settings.GetDepartureTimeout()},
 		{"heartbeat interval", l.Settings.GetHeartbeatInterval(), stored.Settings.GetHeartbeatInterval()},
 		{"maximum volume size", l.Settings.MaxVolumeBytes, stored.Settings.MaxVolumeBytes},
+		{"retention", l.Settings.GetRetention(), stored.Settings.GetRetention()},
 		{"policy", strconv.Quote(l.Settings.Policy), strconv.Quote(stored.Settings.Policy)},
 	} {
 		if field.requested != field.stored {

@@ -86,7 +86,9 @@ type Settings struct {
 	HeartbeatIntervalMs int64 `protobuf:"varint,7,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	MaxVolumeBytes      int64 `protobuf:"varint,8,opt,name=max_volume_bytes,json=maxVolumeBytes,proto3" json:"max_volume_bytes,omitempty"`
 	// The placement and repair policy; empty means "holdfast".
-	Policy        string `protobuf:"bytes,9,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy string `protobuf:"bytes,9,opt,name=policy,proto3" json:"policy,omitempty"`
+	// How long a deleted or overwritten object is kept, in real time. Absent means 30 days.
+	RetentionMs   *int64 `protobuf:"varint,150,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Settings) GetPolicy() string {
 		return x.Policy
 	}
 	return ""
+}
+
+func (x *Settings) GetRetentionMs() int64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
 }
 
 // Clock maps real time to policy time: policy_ms + (now - real_ms) * scale, in Unix milliseconds.
@@ -280,8 +289,10 @@ type Directory struct {
 	RegistrationIds map[string]uint64 `protobuf:"bytes,60,rep,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A restore without a backup took settings.shard_count from the operator, so a file's copies may be in another shard's volume.
 	IsShardCountUnverified bool `protobuf:"varint,70,opt,name=is_shard_count_unverified,json=isShardCountUnverified,proto3" json:"is_shard_count_unverified,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
+	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -447,6 +458,13 @@ func (x *Directory) GetIsShardCountUnverified() bool {
 	return false
 }
 
+func (x *Directory) GetBucketRetentionMs() map[string]int64 {
+	if x != nil {
+		return x.BucketRetentionMs
+	}
+	return nil
+}
+
 // RestoreSource describes a backup's directory, so that a later one of the lost history shows what changed since.
 type RestoreSource struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -587,7 +605,9 @@ type Credential struct {
 	// Always true with limits, so that no release counts a limited credential as the last read-write one.
 	ReadOnly bool `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Takes precedence over read_only. It needs catalog version 2.
-	Limits        *CredentialLimits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *CredentialLimits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Allows ending retained versions early. If absent, only a read-write credential without limits may do that.
+	AllowsPurge   *bool `protobuf:"varint,150,opt,name=allows_purge,json=allowsPurge,proto3,oneof" json:"allows_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +668,13 @@ func (x *Credential) GetLimits() *CredentialLimits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Credential) GetAllowsPurge() bool {
+	if x != nil && x.AllowsPurge != nil {
+		return *x.AllowsPurge
+	}
+	return false
 }
 
 type CredentialLimits struct {
@@ -848,7 +875,8 @@ type UpdateDirectoryRequest struct {
 	RaiseEpochTimeMs int64 `protobuf:"varint,42,opt,name=raise_epoch_time_ms,json=raiseEpochTimeMs,proto3" json:"raise_epoch_time_ms,omitempty"`
 	// When not zero, the request succeeds without effect if one with this ID has changed the directory, whatever
 	// expected_version is. It needs catalog version 3.
-	OperationId   uint64 `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	OperationId   uint64           `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	SetRetention  *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1037,68 @@ func (x *UpdateDirectoryRequest) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
+	if x != nil {
+		return x.SetRetention
+	}
+	return nil
+}
+
+// RetentionChange sets the retention of later deletes and overwrites.
+type RetentionChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty stands for the cluster.
+	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Absent gives a bucket the cluster's retention, and the cluster the default.
+	RetentionMs   *int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionChange) Reset() {
+	*x = RetentionChange{}
+	mi := &file_wire_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionChange) ProtoMessage() {}
+
+func (x *RetentionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionChange.ProtoReflect.Descriptor instead.
+func (*RetentionChange) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetentionChange) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RetentionChange) GetRetentionMs() int64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
 // Redundancy has new values for these fields of Settings. An absent field keeps its value, and a lower one is refused.
 type Redundancy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1021,7 +1111,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1123,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1136,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redundancy) GetTarget() uint32 {
@@ -1080,7 +1170,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1182,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1195,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -1130,7 +1220,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1232,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1245,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -1203,7 +1293,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1305,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1318,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1257,7 +1347,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1359,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1372,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1303,7 +1393,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xbc\x02\n" +
+	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xf6\x02\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -1314,12 +1404,13 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x14departure_timeout_ms\x18\x06 \x01(\x03R\x12departureTimeoutMs\x122\n" +
 	"\x15heartbeat_interval_ms\x18\a \x01(\x03R\x13heartbeatIntervalMs\x12(\n" +
 	"\x10max_volume_bytes\x18\b \x01(\x03R\x0emaxVolumeBytes\x12\x16\n" +
-	"\x06policy\x18\t \x01(\tR\x06policy\"S\n" +
+	"\x06policy\x18\t \x01(\tR\x06policy\x12'\n" +
+	"\fretention_ms\x18\x96\x01 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
+	"\r_retention_ms\"S\n" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xa5\n" +
-	"\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xcd\v\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1340,7 +1431,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
 	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x12X\n" +
 	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x129\n" +
-	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x1aH\n" +
+	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12`\n" +
+	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +
@@ -1349,7 +1441,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
 	"\x14RegistrationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aD\n" +
+	"\x16BucketRetentionMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbc\x01\n" +
 	"\rRestoreSource\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
 	"\repoch_time_ms\x18\x02 \x01(\x03R\vepochTimeMs\x12\x18\n" +
@@ -1359,14 +1454,16 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x17known_gateway_addresses\x18\x05 \x03(\tR\x15knownGatewayAddresses\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\tR\blearners\"\x95\x01\n" +
+	"\blearners\x18\x02 \x03(\tR\blearners\"\xcf\x01\n" +
 	"\n" +
 	"Credential\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x127\n" +
-	"\x06limits\x18\x04 \x01(\v2\x1f.holdfast.wire.CredentialLimitsR\x06limits\"\xbb\x01\n" +
+	"\x06limits\x18\x04 \x01(\v2\x1f.holdfast.wire.CredentialLimitsR\x06limits\x12'\n" +
+	"\fallows_purge\x18\x96\x01 \x01(\bH\x00R\vallowsPurge\x88\x01\x01B\x0f\n" +
+	"\r_allows_purge\"\xbb\x01\n" +
 	"\x10CredentialLimits\x12>\n" +
 	"\x06access\x18\x01 \x01(\x0e2&.holdfast.wire.CredentialLimits.AccessR\x06access\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\tR\abuckets\"M\n" +
@@ -1380,7 +1477,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xed\x06\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb3\a\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1401,7 +1498,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
 	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
 	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\x12!\n" +
-	"\foperation_id\x18+ \x01(\x06R\voperationId\"~\n" +
+	"\foperation_id\x18+ \x01(\x06R\voperationId\x12D\n" +
+	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\"b\n" +
+	"\x0fRetentionChange\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
+	"\fretention_ms\x18\x02 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
+	"\r_retention_ms\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
@@ -1439,7 +1541,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1452,40 +1554,44 @@ var file_wire_directory_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),       // 8: holdfast.wire.BootstrapRequest
 	(*WatchDirectoryRequest)(nil),  // 9: holdfast.wire.WatchDirectoryRequest
 	(*UpdateDirectoryRequest)(nil), // 10: holdfast.wire.UpdateDirectoryRequest
-	(*Redundancy)(nil),             // 11: holdfast.wire.Redundancy
-	(*ProgramVersion)(nil),         // 12: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 13: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 14: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 15: holdfast.wire.ImportHistoryRequest
-	nil,                            // 16: holdfast.wire.Directory.PeerReadmissionCountsEntry
-	nil,                            // 17: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	nil,                            // 18: holdfast.wire.Directory.RegistrationIdsEntry
-	(*PeerSpec)(nil),               // 19: holdfast.wire.PeerSpec
+	(*RetentionChange)(nil),        // 11: holdfast.wire.RetentionChange
+	(*Redundancy)(nil),             // 12: holdfast.wire.Redundancy
+	(*ProgramVersion)(nil),         // 13: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 14: holdfast.wire.Observation
+	(*PeerRecord)(nil),             // 15: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 16: holdfast.wire.ImportHistoryRequest
+	nil,                            // 17: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 18: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	nil,                            // 19: holdfast.wire.Directory.RegistrationIdsEntry
+	nil,                            // 20: holdfast.wire.Directory.BucketRetentionMsEntry
+	(*PeerSpec)(nil),               // 21: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
 	5,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
 	6,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	16, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
-	17, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	17, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	18, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
-	18, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
-	7,  // 8: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 9: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 10: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 11: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 12: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	11, // 13: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 14: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	14, // 15: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	19, // 16: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	13, // 17: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
+	20, // 8: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	7,  // 9: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 10: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 11: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 12: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 13: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	12, // 14: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 15: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	11, // 16: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	15, // 17: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	21, // 18: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	14, // 19: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1494,14 +1600,17 @@ func file_wire_directory_proto_init() {
 		return
 	}
 	file_wire_peer_proto_init()
+	file_wire_directory_proto_msgTypes[0].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[10].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

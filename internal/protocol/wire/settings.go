@@ -71,7 +71,7 @@ func (s *Settings) Validate() error {
 	case s.MaxVolumeBytes < minVolumeBytes:
 		return fmt.Errorf("maximum volume size is %d bytes; expected at least %d", s.MaxVolumeBytes, minVolumeBytes)
 	}
-	return nil
+	return ValidateRetentionMs(s.GetRetentionMs())
 }
 
 // RaiseCopyCounts gives s the higher of both numbers of copies. A lower limit would remove copies for good.
