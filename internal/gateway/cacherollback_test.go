@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // deleteEverywhere deletes a file, and removes the copy of its only holder, peer 1.
@@ -195,4 +197,11 @@ func TestLateTombstoneOfEarlierGenerationDoesNotRestrictPart(t *testing.T) {
 			t.Errorf("the tombstone of generation %d restricts the part of generation %d", earlier.entry.Generation, file.entry.Generation)
 		}
 	})
+}
+
+// listEntries returns a file's current tombstones.
+func (l *tombstoneLog) listEntries(id crypt.FileID) []tombstoneEntry {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.Clone(l.entries[id])
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -79,23 +78,6 @@ func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
 	if _, err := s.awaitRule(ctx); err != nil {
 		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	}
-	return s.acknowledgeFile(ctx)
-}
-
-// acknowledgeFile keeps holdfast recover from taking an earlier delete for one of the confirmed file.
-func (s *uploadSession) acknowledgeFile(ctx context.Context) error {
-	if !s.gateway.cluster.GetDirectory().HasCatalogVersion(wire.CatalogVersion3) {
-		return nil
-	}
-	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
-	_, err := callLeader(ctx, s.shard, wire.AcknowledgeFile, request)
-	switch {
-	case link.GetCode(err) == link.CodeNotFound, link.GetCode(err) == link.CodeAborted:
-		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	s.revokeTombstonesOnGateways(ctx)
 	return nil
 }
 

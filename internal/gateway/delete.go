@@ -39,7 +39,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	defer cancel()
 	for {
 		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
-		if errors.Is(err, ErrDeletePending) || errors.Is(err, auth.ErrInvalidCredential) || changeguard.IsVersionError(err) {
+		if errors.Is(err, auth.ErrInvalidCredential) || changeguard.IsVersionError(err) {
 			return false, err
 		}
 		switch link.GetCode(err) {
@@ -61,12 +61,9 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted covers the generations that this call or an earlier one deleted. It lacks the epoch.
 func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
-	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})
+	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
 	if err != nil {
 		return false, nil, err
-	}
-	if current.IsUnconfirmed {
-		return false, nil, fmt.Errorf("%w: a registered gateway has not reported to the leader of shard %d", ErrDeletePending, s.index)
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
 	if current.Found {
@@ -99,18 +96,14 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 
 // sendDelete fences a delete by hash as package changeguard describes. request has the version from an earlier lookup.
 func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	var deadline changeguard.Deadline
-	var directoryVersion uint64
-	if directory := s.gateway.cluster.GetDirectory(); directory.HasCatalogVersion(wire.CatalogVersion3) {
-		clock, err := wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})
-		if err != nil {
-			return nil, err
-		}
-		deadline, directoryVersion = changeguard.NewDeadline(clock.LeaderTime), clock.DirectoryVersion
-		request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, directory, "delete_file", request.FileId)
-		request.OperationMs = time.Now().UnixMilli()
+	clock, err := wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})
+	if err != nil {
+		return nil, err
 	}
-	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, directoryVersion), changeguard.CheckClient(ctx)); err != nil {
+	deadline := changeguard.NewDeadline(clock.LeaderTime)
+	request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, "delete_file", request.FileId)
+	request.OperationMs = time.Now().UnixMilli()
+	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, clock.DirectoryVersion), changeguard.CheckClient(ctx)); err != nil {
 		return nil, err
 	}
 	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), request)

@@ -179,7 +179,6 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copyFiles)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
-	wire.RevokeTombstones.Handle(mux, g.revokeTombstones)
 	wire.ListTombstones.Handle(mux, g.listTombstones)
 	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
 }

@@ -80,12 +80,10 @@ func (g *Gateway) countLeases() (count int64) {
 // watchDeletes applies the shard's deletes and renews the lease until the gateway closes.
 func (s *shard) watchDeletes() {
 	g, gatewayID := s.gateway, rand.Uint64()
-	var historyPosition []byte
 	for g.ctx.Err() == nil {
 		// Only this goroutine writes epoch and deleteCount.
 		request := &wire.WatchDeletesRequest{
 			Shard: s.index, GatewayId: gatewayID, Epoch: s.epoch, DeleteCount: s.deleteCount, Immediate: !s.hasLease(),
-			HistoryPosition: historyPosition,
 		}
 		timeout := watchTimeout
 		if request.Immediate {
@@ -96,9 +94,6 @@ func (s *shard) watchDeletes() {
 		answer, err := wire.WatchDeletes.Call(ctx, s.getLeader(), request)
 		cancel()
 		if err == nil {
-			if len(answer.HistoryPosition) > 0 {
-				historyPosition = answer.HistoryPosition
-			}
 			s.applyDeletes(answer)
 			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
 			syncutil.Notify(s.renewed)

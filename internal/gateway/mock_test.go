@@ -254,6 +254,9 @@ func newMockCluster(peerCount int) *mockCluster {
 	})
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
 	wire.DeleteFile.Handle(c.leader.mux, c.deleteFile)
+	wire.GetNames.Handle(c.leader.mux, func(context.Context, *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
+		return &wire.GetNamesResponse{}, nil
+	})
 	wire.BeginUpload.Handle(c.leader.mux, c.beginUpload)
 	wire.WriteBatch.Handle(c.leader.mux, c.writeBatch)
 	wire.RenewUpload.Handle(c.leader.mux, func(context.Context, *wire.GenerationRequest) (*wire.Empty, error) {

@@ -160,7 +160,7 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 
 func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
 	if len(reference) == 0 {
-		s.requestKey = changeguard.ComputeRequestKey(ctx, s.gateway.cluster.GetDirectory(), "put_file", s.id[:])
+		s.requestKey = changeguard.ComputeRequestKey(ctx, "put_file", s.id[:])
 	}
 	if err := s.beginUpload(ctx); err != nil {
 		return false, err
@@ -185,9 +185,6 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	if err != nil {
 		return false, err
 	}
-	if s.isKnown {
-		s.revokeTombstonesOnGateways(ctx)
-	}
 	return result.GetCommitUpload().GetCreated(), nil
 }
 
@@ -207,7 +204,7 @@ func (s *uploadSession) submitCommit(ctx context.Context, request *wire.CommitUp
 
 // getSilenceStartMs returns the SilentSinceMs of a write that is sent now.
 func (s *uploadSession) getSilenceStartMs(ctx context.Context) int64 {
-	if start, end := changeguard.GetSilenceAfter(ctx, s.probedAt); start.Before(end) && s.gateway.cluster.GetDirectory().HasCatalogVersion(wire.CatalogVersion3) {
+	if start, end := changeguard.GetSilenceAfter(ctx, s.probedAt); start.Before(end) {
 		return start.UnixMilli()
 	}
 	return 0
@@ -329,8 +326,8 @@ func (s *uploadSession) finishTarget(target *uploadTarget, err error) {
 // targetStatus partitions the started targets at one instant.
 type targetStatus struct{ synced, healthy, stalled, failed []*uploadTarget }
 
-// countFenced counts the targets that refuse this generation permanently, as all holders do after a rollback undoes a
-// delete. The next request would be offered the same targets, so replacing them does not count toward maxTargetRounds.
+// countFenced counts the targets that refuse this generation permanently, as all holders do after an accepted loss
+// undoes a delete. The next request would be offered the same targets, so replacing them does not count toward maxTargetRounds.
 func (s targetStatus) countFenced() (count int) {
 	for _, target := range s.failed {
 		if link.GetCode(target.err) == link.CodeFenced {

@@ -34,9 +34,6 @@ type Options struct {
 	// AwaitsPeers, when set, delays the confirmations that may lack a revocation: one by a server without a quorum, and
 	// that of a restored epoch which the cache lacks.
 	AwaitsPeers func() bool
-	// Positions, when set, makes the client a witness of the shards' history, which reports as GatewayAddress.
-	Positions      *PositionStore
-	GatewayAddress string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -57,8 +54,6 @@ type Client struct {
 	confirmedDirectory atomic.Pointer[wire.Directory]
 	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
 	epochChanges chan struct{}
-	// mismatchHints has an element when a replica reported a directory of this epoch that the client did not adopt as it is.
-	mismatchHints chan struct{}
 
 	// watchMutex guards watchers and serializes the adoption of directories.
 	watchMutex sync.Mutex
@@ -79,9 +74,9 @@ func New(options Options) *Client {
 	c := &Client{
 		options:      options,
 		hasDirectory: make(chan struct{}),
-		epochChanges: make(chan struct{}, 1), mismatchHints: make(chan struct{}, 1),
-		watchers: make(map[string]*watcher),
-		members:  make(map[string]*member),
+		epochChanges: make(chan struct{}, 1),
+		watchers:     make(map[string]*watcher),
+		members:      make(map[string]*member),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.watchMutex.Lock()

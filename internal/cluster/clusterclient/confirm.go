@@ -33,8 +33,6 @@ func (c *Client) keepConfirmed() {
 			case <-c.epochChanges:
 			case <-outageTicker.C:
 				c.adoptFromGateways()
-			case <-c.mismatchHints:
-				c.reconcileDirectory()
 			}
 		} else if !c.confirmByQuorum() && !c.confirmByServers() {
 			syncutil.Sleep(c.ctx, confirmRetryInterval)
@@ -43,7 +41,9 @@ func (c *Client) keepConfirmed() {
 }
 
 func (c *Client) confirmByQuorum() bool {
-	directory, err := c.readReconciledDirectory(c.GetDirectory())
+	ctx, cancel := context.WithTimeout(c.ctx, quorumTimeout)
+	defer cancel()
+	directory, err := UpdateDirectory(ctx, c.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
 	if err != nil || directory.EpochTimeMs != 0 && directory.Epoch != c.cachedEpoch && c.awaitsPeers() {
 		return false
 	}

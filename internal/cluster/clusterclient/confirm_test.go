@@ -75,26 +75,3 @@ func TestEachEpochNeedsConfirmation(t *testing.T) {
 	c.leader.Store(c.coordinators[0])
 	c.waitForConfirmation(3, 9)
 }
-
-func TestRevocationAppliesAfterRootGroupRollback(t *testing.T) {
-	c := startConfirmationTest(t)
-	c.leader.Store(c.coordinators[0])
-	c.waitForConfirmation(7, 4)
-	// At catalog version 3, the root group exceeds the lost version instead; see TestRootGroupAdoptsLostRevocations.
-	rolledBack := c.makeDirectory(7, 2)
-	rolledBack.CatalogVersion = wire.CatalogVersion2
-	c.setDirectory(rolledBack)
-	waitUntil(t, "the client has received the old version", func() bool {
-		c.client.watchMutex.Lock()
-		defer c.client.watchMutex.Unlock()
-		return c.client.watchers[c.addresses[0]].directory.GetVersion() == 2
-	})
-	revoking := c.makeDirectory(7, 3)
-	revoking.CatalogVersion = wire.CatalogVersion2
-	revoking.Credentials, revoking.RevokedPeerIds, revoking.RevokedInvitationIds = nil, []uint64{1}, []uint64{2}
-	c.setDirectory(revoking)
-	waitUntil(t, "the revocations are applied to version 4", func() bool {
-		confirmed := c.client.GetConfirmedDirectory()
-		return confirmed.Version == 4 && len(confirmed.Credentials) == 0 && len(confirmed.RevokedPeerIds) == 1 && len(confirmed.RevokedInvitationIds) == 1
-	})
-}

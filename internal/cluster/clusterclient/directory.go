@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -85,15 +83,11 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	previous := w.directory
 	w.directory, w.err = directory, err
 	own := c.GetDirectory()
-	next := applyRevocations(selectDirectory(own, c.watchers), previous, directory).MergeRevocations(own).MergeRevocations(directory)
+	next := selectDirectory(own, c.watchers).MergeRevocations(own).MergeRevocations(directory)
 	if next != own {
 		c.adoptDirectory(next)
 	}
-	switch {
-	case directory == nil:
-	case directory.Epoch == next.Epoch && !proto.Equal(directory, next):
-		syncutil.Notify(c.mismatchHints)
-	case directory.EpochTimeMs < next.EpochTimeMs && directory.Epoch != previous.GetEpoch():
+	if directory != nil && directory.EpochTimeMs < next.EpochTimeMs && directory.Epoch != previous.GetEpoch() {
 		c.options.Logger.Warn("ignoring coordinators of an epoch that a restore replaced", "coordinators", directory.CoordinatorAddresses,
 			"epoch", directory.Epoch, "current_epoch", next.Epoch)
 	}
@@ -162,44 +156,6 @@ func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wir
 		}
 	}
 	return current
-}
-
-// applyRevocations returns current without the credentials that one coordinator revoked between previous and next, either
-// of which may be nil. After old disks took the root group back in time, its changes have versions that selectDirectory
-// ignores. A revocation is final, so one from a replica that merely lags changes nothing, and the result is current.
-// From catalog version 3 on, the directory lists the revoked credentials.
-func applyRevocations(current, previous, next *wire.Directory) *wire.Directory {
-	if next == nil || next == current || next.Epoch != current.Epoch || next.HasCatalogVersion(wire.CatalogVersion3) {
-		return current
-	}
-	merged := proto.CloneOf(current)
-	if previous.GetEpoch() == next.Epoch && previous.Version < next.Version {
-		merged.Credentials = slices.DeleteFunc(merged.Credentials, func(credential *wire.Credential) bool {
-			isSame := func(other *wire.Credential) bool { return other.AccessKey == credential.AccessKey }
-			return slices.ContainsFunc(previous.Credentials, isSame) && !slices.ContainsFunc(next.Credentials, isSame)
-		})
-	}
-	if proto.Equal(merged, current) {
-		return current
-	}
-	return merged
-}
-
-func mergeRevokedIDs(current, other *wire.Directory) *wire.Directory {
-	merged := proto.CloneOf(current)
-	merged.RevokedPeerIds = appendMissingIDs(merged.RevokedPeerIds, other.RevokedPeerIds)
-	merged.RevokedInvitationIds = appendMissingIDs(merged.RevokedInvitationIds, other.RevokedInvitationIds)
-	return merged
-}
-
-func appendMissingIDs(ids, additions []uint64) []uint64 {
-	sortedIDs := slices.Sorted(slices.Values(ids))
-	for _, id := range additions {
-		if _, isPresent := slices.BinarySearch(sortedIDs, id); !isPresent {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 // countReports counts the directory's coordinators that report its epoch, and those whose first poll is running.

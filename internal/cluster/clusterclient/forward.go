@@ -33,7 +33,7 @@ func (c *Client) GetCoordinator(groupID uint32, address string) link.Caller {
 }
 
 // callThroughFollower asks follower to forward request to the leader at leaderAddress. Only the leader's own response
-// can be final, so a follower that fails, or is of an earlier release, does not end the call.
+// can be final, so a follower that fails does not end the call.
 func (g *group) callThroughFollower(ctx context.Context, follower link.CallerFunc, leaderAddress string, request link.Request) result {
 	var caller link.Caller = follower
 	if request.Background {

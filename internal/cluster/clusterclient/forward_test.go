@@ -2,8 +2,6 @@ package clusterclient
 
 import (
 	"context"
-	"log/slog"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -60,28 +58,4 @@ func TestForwardedCallIsCancelled(t *testing.T) {
 	_, err := wire.RenewUpload.Call(ctx, client.GetLeader(wire.RootGroup), &wire.GenerationRequest{})
 	expectCode(t, err, link.CodeUnavailable)
 	waitUntil(t, "the follower's handler is cancelled", isCancelled.Load)
-}
-
-func TestForwardedCallExchangesPositions(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 3)
-	store, err := OpenPositionStore(filepath.Join(t.TempDir(), "positions"), slog.New(slog.DiscardHandler))
-	expectCode(t, err, link.CodeOK)
-	t.Cleanup(func() { expectCode(t, store.Close(), link.CodeOK) })
-	c.setDirectory(c.makeDirectory(1, 1))
-	client := c.newClient(Options{CoordinatorAddresses: c.addresses, Positions: store, GatewayAddress: "gateway"})
-	_, err = client.WaitForDirectory(c.ctx)
-	expectCode(t, err, link.CodeOK)
-	c.stopLeaderAndForward(func(_ context.Context, request *wire.ForwardToLeaderRequest) (*wire.ForwardToLeaderResponse, error) {
-		if report, err := wire.DecodeWitnessReport(request.Header); report.GetGatewayAddress() != "gateway" {
-			t.Errorf("the forwarded report is %v (%v); expected the gateway's", report, err)
-		}
-		header, err := wire.AppendWitnessReport(nil, &wire.WitnessReport{Position: &wire.HistoryPosition{Epoch: 1, TermId: 2, ChangeCount: 3}})
-		return &wire.ForwardToLeaderResponse{Header: header}, err
-	})
-	_, err = wire.RenewUpload.Call(c.ctx, client.GetLeader(wire.GetShardGroup(0)), &wire.GenerationRequest{})
-	expectCode(t, err, link.CodeOK)
-	if position := store.getPosition(0); position.GetChangeCount() != 3 {
-		t.Fatalf("the recorded position is %v; expected the leader's", position)
-	}
 }

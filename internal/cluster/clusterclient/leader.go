@@ -25,8 +25,6 @@ type group struct {
 	id     uint32
 	// leader is the member that answered last, or nil.
 	leader atomic.Pointer[member]
-	// hasConfirmedPosition reports that this process has received the position of a confirmed history.
-	hasConfirmedPosition atomic.Bool
 }
 
 // GetLeader returns a caller for a group's leader. A call follows redirects and tries the other members until ctx
@@ -113,13 +111,10 @@ func (g *group) Call(ctx context.Context, request link.Request) (link.Response, 
 	// disconnected has the addresses of the members whose latest attempt had no connection, or lost it.
 	disconnected := map[string]bool{}
 	attempt := func(m *member) result {
-		r := g.callAsWitness(request, func(sent link.Request) result { return g.callWithHedge(ctx, m, sent) })
+		r := g.callWithHedge(ctx, m, request)
 		disconnected[m.address] = link.IsTransportError(r.err)
 		if leaderAddress := link.GetRedirect(r.err); !r.isFinal() && disconnected[leaderAddress] {
-			forwarded := g.callAsWitness(request, func(sent link.Request) result {
-				return g.callThroughFollower(ctx, m.CallUntilStall, leaderAddress, sent)
-			})
-			if forwarded.isFinal() {
+			if forwarded := g.callThroughFollower(ctx, m.CallUntilStall, leaderAddress, request); forwarded.isFinal() {
 				return forwarded
 			}
 		}

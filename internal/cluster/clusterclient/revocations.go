@@ -1,7 +1,6 @@
 package clusterclient
 
 import (
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -12,7 +11,6 @@ func (c *Client) AdoptRevocations(other *wire.Directory) {
 	own := c.GetDirectory()
 	if merged := own.MergeRevocations(other); merged != own && c.ctx.Err() == nil {
 		c.adoptDirectory(merged)
-		syncutil.Notify(c.mismatchHints)
 	}
 }
 

@@ -28,10 +28,10 @@ const (
 )
 
 // ComputeRequestKey returns the key of one change that a request makes, which subject identifies. It returns nil for the
-// gateway's own work, and if the catalog cannot record that yet.
-func ComputeRequestKey(ctx context.Context, directory *wire.Directory, subject ...any) []byte {
+// gateway's own work.
+func ComputeRequestKey(ctx context.Context, subject ...any) []byte {
 	actor := auth.GetActor(ctx)
-	if actor == nil || !directory.HasCatalogVersion(wire.CatalogVersion3) {
+	if actor == nil {
 		return nil
 	}
 	digest := sha256.New()

@@ -53,11 +53,7 @@ func (c *accessKeyChecker) readCurrentDirectory(ctx context.Context) *wire.Direc
 	ctx, cancel := context.WithTimeout(ctx, directoryReadTimeout)
 	defer cancel()
 	c.startedAt, c.directory = time.Now(), nil
-	directory, err := wire.ReadDirectory.Call(ctx, c.root, &wire.Empty{})
-	if link.GetCode(err) == link.CodeInvalid { // A leader of an earlier release lacks the method.
-		directory, err = wire.UpdateDirectory.Call(ctx, c.root, &wire.UpdateDirectoryRequest{})
-	}
-	if err == nil {
+	if directory, err := wire.ReadDirectory.Call(ctx, c.root, &wire.Empty{}); err == nil {
 		c.directory = directory
 	}
 	c.endedAt = time.Now()

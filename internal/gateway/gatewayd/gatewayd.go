@@ -135,15 +135,6 @@ func listenAndRun(ctx context.Context, config Config, tlsConfig *tls.Config) err
 
 // runDaemon starts the components in order of dependency, serves, and stops them in reverse order.
 func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkListener, httpListener net.Listener) error {
-	positions, err := clusterclient.OpenPositionStore(filepath.Join(config.DataDirectory, "positions"), config.Logger)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		if err := positions.Close(); err != nil {
-			config.Logger.Error("the shards' latest positions were not stored", "error", err)
-		}
-	}()
 	authority := identity.NewAuthority(config.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
@@ -164,7 +155,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
 		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger, AwaitsPeers: d.awaitsPeers,
-		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory, Positions: positions, GatewayAddress: config.AdvertiseAddress,
+		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory,
 	})
 	defer d.cluster.Close()
 	accessKeys := &accessKeyChecker{getDirectory: d.cluster.GetDirectory, root: d.cluster.GetLeader(wire.RootGroup)}

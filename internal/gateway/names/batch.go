@@ -23,9 +23,7 @@ const (
 type readResult struct {
 	value []byte
 	// cursor is nil if the value must not be cached.
-	cursor *wire.NameCursor
-	// mayLackNames means that an empty value proves nothing.
-	mayLackNames     bool
+	cursor           *wire.NameCursor
 	leaderTime       *wire.LeaderTime
 	directoryVersion uint64
 	err              error
@@ -63,7 +61,7 @@ func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
 	for index := range results {
 		if results[index].err = err; err == nil {
 			results[index] = readResult{
-				value: response.Values[index], cursor: response.Cursor, mayLackNames: response.MayLackNames,
+				value: response.Values[index], cursor: response.Cursor,
 				leaderTime: response.LeaderTime, directoryVersion: response.DirectoryVersion,
 			}
 		}

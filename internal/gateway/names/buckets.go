@@ -63,7 +63,7 @@ func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket s
 		}
 	}
 	changeguard.WaitForDisconnect(ctx)
-	requestKey := changeguard.ComputeRequestKey(ctx, s.getDirectory(), action, bucket)
+	requestKey := changeguard.ComputeRequestKey(ctx, action, bucket)
 	result, err := s.sendFenced(ctx, shard, func() error { return nil }, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}
 		return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: command}})
@@ -81,7 +81,7 @@ func propagateBucket(ctx context.Context, shards []*shard, bucket string, record
 	_, _ = setBucketInShards(ctx, shards[1:], bucket, record)
 }
 
-// readBucket returns the authoritative record, which comes with ErrNoBucket or errMayLackNames if the bucket does not exist.
+// readBucket returns the authoritative record, which comes with ErrNoBucket if the bucket does not exist.
 func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.BucketRecord, shards []*shard, err error) {
 	if err := ValidateBucket(bucket); err != nil {
 		return nil, nil, err
@@ -93,7 +93,7 @@ func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.Buc
 	result := shards[0].readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket))
 	if _, err = result.decodeInto(record); err == nil && !isExisting(record) {
 		s.knownBuckets.Delete(bucket)
-		err = confirmAbsence(fmt.Errorf("%w: %q", ErrNoBucket, bucket), result.mayLackNames)
+		err = fmt.Errorf("%w: %q", ErrNoBucket, bucket)
 	}
 	return record, shards, err
 }
@@ -137,7 +137,7 @@ func (s *Store) explainAbsence(ctx context.Context, shard *shard, bucket string,
 func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
-		isNew := errors.Is(err, ErrNoBucket) || errors.Is(err, errMayLackNames)
+		isNew := errors.Is(err, ErrNoBucket)
 		if err != nil && !isNew {
 			return err
 		}

@@ -100,7 +100,7 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 // setRequestKey derives the key of a change only from its request, so that it is equal for all attempts. origin is
 // what the request gives as the content, or nil.
 func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, origin any) {
-	change.RequestKey = changeguard.ComputeRequestKey(ctx, s.getDirectory(), change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
+	change.RequestKey = changeguard.ComputeRequestKey(ctx, change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
 		change.Condition.GetEntityTag(), len(change.SourceReference), origin)
 }
 
@@ -129,9 +129,9 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		}
 		return result, nil
 	case wire.NameResult_STATUS_NO_OBJECT:
-		return nil, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.MayLackNames)
+		return nil, fmt.Errorf("%w: %v", ErrNoObject, name)
 	case wire.NameResult_STATUS_NO_UPLOAD:
-		return nil, confirmAbsence(newNoUploadError(name, change.UploadId), result.MayLackNames)
+		return nil, newNoUploadError(name, change.UploadId)
 	case wire.NameResult_STATUS_CONDITION_FAILED:
 		return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
 	}

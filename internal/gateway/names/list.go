@@ -157,9 +157,7 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 }
 
 func (s *shard) scanPage(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
-	request.ChecksHistory = needsCompleteListing(ctx)
-	page, err := callShard(ctx, s, wire.ScanNames, request)
-	return page, confirmAbsence(err, page.GetMayLackNames())
+	return callShard(ctx, s, wire.ScanNames, request)
 }
 
 // scanRecords visits every record of one shard whose key has a prefix.

@@ -63,7 +63,7 @@ func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Up
 	result := shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, uploadID))
 	found, err := result.decodeInto(upload)
 	if err == nil && !found {
-		err = s.explainAbsence(ctx, shard, name.Bucket, confirmAbsence(newNoUploadError(name, uploadID), result.mayLackNames))
+		err = s.explainAbsence(ctx, shard, name.Bucket, newNoUploadError(name, uploadID))
 	}
 	return upload, err
 }

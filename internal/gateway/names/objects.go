@@ -36,7 +36,7 @@ func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
 	object, result := &Object{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key))
 	found, err := result.decodeInto(object)
 	if err == nil && !found {
-		err = s.explainAbsence(ctx, shard, name.Bucket, confirmAbsence(fmt.Errorf("%w: %v", ErrNoObject, name), result.mayLackNames))
+		err = s.explainAbsence(ctx, shard, name.Bucket, fmt.Errorf("%w: %v", ErrNoObject, name))
 	}
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBuc
 func (s *Store) startPublicScan() <-chan singleflight.Result {
 	return s.publicScans.DoChan("", func() (any, error) {
 		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, scannedAt: time.Now()}
-		buckets, err := s.ListBuckets(AllowIncompleteListings(s.ctx))
+		buckets, err := s.ListBuckets(s.ctx)
 		if err != nil {
 			return nil, err
 		}

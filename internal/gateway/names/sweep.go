@@ -92,7 +92,7 @@ func (s *Store) Sweep(ctx context.Context, referenceCutoff, uploadCutoff time.Ti
 }
 
 func (s *Store) expireUploads(ctx context.Context, shard *shard, cutoff time.Time) error {
-	return scanRecords(AllowIncompleteListings(ctx), shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
+	return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
 		if fields := strings.Split(string(key[1:]), "\x00"); upload.ModifiedMs < cutoff.UnixMilli() {
 			if err := s.AbortUpload(ctx, Name{fields[0], fields[1]}, fields[2]); !errors.Is(err, ErrNoUpload) {
 				return err
@@ -173,9 +173,6 @@ func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fil
 		command := &wire.SettleReferences{Confirmed: entries}
 		for index, group := range groups {
 			aborted, err := shards[index].abortReferences(ctx, cutoff, group)
-			if err == nil {
-				err = s.pinFilesOfLostNames(ctx, shards[index], fileShard, aborted)
-			}
 			if err != nil {
 				return err
 			}

@@ -6,8 +6,6 @@ import "github.com/selwyn-commons/holdfast/internal/protocol/link"
 var (
 	ConfirmDelete  = link.Method[ConfirmDeleteRequest, Empty]{ID: 56, Name: "ConfirmDelete"}
 	ListTombstones = link.Method[ListTombstonesRequest, ListTombstonesResponse]{ID: 57, Name: "ListTombstones"}
-	// RevokeTombstones makes a gateway compare its tombstones of a generation with the catalog.
-	RevokeTombstones = link.Method[GenerationRequest, Empty]{ID: 175, Name: "RevokeTombstones"}
 )
 
 // GetConfirmedDirectory is served by gateways and coordinators. It fails with CodeUnavailable until the server's own

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"encoding/hex"
 	"errors"
 	"net"
@@ -119,15 +118,8 @@ func (h *Handler) serveLimits(current exchange) (int, error) {
 	return h.writeJSON(current, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
 }
 
-func (e exchange) getListingContext() context.Context {
-	if e.request.Header[client.AllowIncompleteHeader] != nil {
-		return names.AllowIncompleteListings(e.ctx)
-	}
-	return e.ctx
-}
-
 func (h *Handler) serveBucketList(current exchange) (int, error) {
-	buckets, err := h.config.Names.Store.ListBuckets(current.getListingContext())
+	buckets, err := h.config.Names.Store.ListBuckets(current.ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -183,7 +175,7 @@ func (h *Handler) serveObjectList(current exchange) (int, error) {
 		return 0, err
 	}
 	query, bucket := current.query, current.name.Bucket
-	page, err := h.config.Names.Store.ListObjects(current.getListingContext(), bucket,
+	page, err := h.config.Names.Store.ListObjects(current.ctx, bucket,
 		names.ListOptions{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), After: query.Get("after"), Limit: limit})
 	if err != nil {
 		return 0, err

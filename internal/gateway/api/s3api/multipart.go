@@ -259,8 +259,7 @@ func (h *Handler) completeUpload(e *exchange) error {
 }
 
 func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completion names.Completion, err error) {
-	// A completion names its parts, so it fails if one is lost.
-	upload, stored, err := h.Names.ListParts(names.AllowIncompleteListings(e.ctx), e.name, e.getUploadID())
+	upload, stored, err := h.Names.ListParts(e.ctx, e.name, e.getUploadID())
 	if err != nil {
 		return completion, err
 	}
