@@ -181,22 +181,34 @@ func isUndoneUpload(first *wire.NameResult, file *catalogpb.FileRecord) bool {
 	return file.State != catalogpb.FileRecord_STATE_COMMITTED || len(first.References) == 0 && !file.HasHashReference
 }
 
-// IsRepeatedUpload reports whether an upload with requestKey has succeeded, and was then undone by a delete.
-func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, error) {
+// FindRequest returns the recorded result of a client's request, or nil.
+func FindRequest(reader pebble.Reader, requestKey []byte) (*wire.NameResult, error) {
+	if len(requestKey) == 0 {
+		return nil, nil
+	}
 	state := &wire.ChangeLog{}
-	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); err != nil || !hasLog || len(requestKey) == 0 {
-		return false, err
+	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); !hasLog {
+		return nil, err
 	}
 	for _, period := range []uint64{state.Period, state.Period - 1} {
 		first := &wire.NameResult{}
 		if isRecorded, err := readRecord(reader, makePeriodKey(prefixRequest, period, requestKey), first); err != nil {
-			return false, err
+			return nil, err
 		} else if isRecorded {
-			file, err := ReadFile(reader, fileID)
-			return err == nil && isUndoneUpload(first, file), err
+			return first, nil
 		}
 	}
-	return false, nil
+	return nil, nil
+}
+
+// IsRepeatedUpload reports whether an upload with requestKey has succeeded, and was then undone by a delete.
+func IsRepeatedUpload(reader pebble.Reader, requestKey, fileID []byte) (bool, error) {
+	first, err := FindRequest(reader, requestKey)
+	if first == nil {
+		return false, err
+	}
+	file, err := ReadFile(reader, fileID)
+	return err == nil && isUndoneUpload(first, file), err
 }
 
 // IsDeletedInSilence reports whether a file was deleted by hash after silentSinceMs, and has not been uploaded by hash

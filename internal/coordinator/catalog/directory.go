@@ -50,6 +50,11 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			}
 		}
 	}
+	if request.SetRetention != nil {
+		if err := next.ApplyRetentionChange(request.SetRetention); err != nil {
+			return reject(link.CodeInvalid, "%v", err)
+		}
+	}
 	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
 	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
 		if err := next.AssignGroups(); err != nil {

@@ -16,7 +16,7 @@ import (
 const (
 	prefixAbortTime = 'T' // -> the time in ms before which operation IDs are refused
 	prefixOutcome   = 'X' // operation ID -> wire.NameResult, for IDs that are not refused yet
-	prefixNamed     = 'N' // reference -> empty, while an object or part of this shard uses it
+	prefixNamed     = 'N' // reference -> empty, while an object, retained version or part of this shard uses it
 )
 
 func makeIDKey(prefix byte, id []byte) []byte { return slices.Concat([]byte{prefix}, id) }
@@ -59,6 +59,12 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", size, wire.ReferenceSize)
 		}
 		result = t.cancelChange(command.CancelChange)
+	case *wire.NameCommand_PurgeVersions:
+		for _, name := range command.PurgeVersions.Versions {
+			t.purgeVersion(name, result)
+		}
+	case *wire.NameCommand_ExpireVersions:
+		t.expireVersions(command.ExpireVersions.ClockMs, result)
 	default:
 		return reject(link.CodeInvalid, "the name command has an unknown type")
 	}
@@ -76,6 +82,8 @@ func validateChange(change *wire.ChangeName) error {
 		return link.Errorf(link.CodeInvalid, "object.reference differs from operation_id")
 	case change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD && change.Upload.GetCreatedMs() == 0:
 		return link.Errorf(link.CodeInvalid, "upload.created_ms is not set")
+	case change.IsPurge && (change.Kind != wire.ChangeName_KIND_DELETE || change.Object != nil):
+		return link.Errorf(link.CodeInvalid, "is_purge is set in a change that is no delete")
 	}
 	return nil
 }
@@ -121,7 +129,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	case first != nil:
 		result = first
 		t.releaseReference(change.Object, result)
-	case t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
+	case !change.IsPurge && t.readBucket(change.Bucket).State != wire.BucketRecord_STATE_ACTIVE:
 		// The gateway may update this shard's copy of the bucket and send the next attempt.
 		result.Status, result.RefusedAttempt = wire.NameResult_STATUS_BUCKET_INACTIVE, change.Attempt
 	case log.isOvertaken(change):
@@ -138,6 +146,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
 			log.recordRequest(change.RequestKey, &wire.NameResult{
 				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
+				UnpurgedVersionId: result.UnpurgedVersionId,
 			})
 		}
 	}
@@ -195,7 +204,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
 			return status
 		}
-		if change.Object == nil && len(result.References) > 0 {
+		if change.Object == nil && (len(result.References) > 0 || result.HasReplaced) {
 			log.passDateToUploads(change)
 		}
 	}
@@ -213,6 +222,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
 		return status
 	}
+	if !t.hasRestoredVersion(change) {
+		return wire.NameResult_STATUS_NO_VERSION
+	}
 	replaced := current
 	if change.Condition.GetIsEqual() {
 		if !isSameVersion(current, next) {
@@ -221,7 +233,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		replaced, next.EarlierModifiedMs = nil, current.EarlierModifiedMs
 	}
 	// Neither a new reference for an equal object nor the delete of an absent one undoes a change.
-	if !change.Condition.GetIsEqual() && (current != nil || next != nil) && log.isChangedInSilence(key, change, current) {
+	if !change.Condition.GetIsEqual() && (current != nil || next != nil || change.IsPurge) && log.isChangedInSilence(key, change, current) {
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
 	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
@@ -231,10 +243,13 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}
-	t.replaceObject(key, current, next, result)
-	if current != nil && (next == nil || change.FenceSequence != nil) {
-		result.References = []*wire.FileReference{{FileId: current.FileId, Reference: current.Reference}}
+	if isRetained := t.updateVersions(change, current, result); current != nil && !isRetained {
+		t.releaseReference(current, result)
+		if next == nil || change.FenceSequence != nil {
+			result.References = append(result.References, &wire.FileReference{FileId: current.FileId, Reference: current.Reference})
+		}
 	}
+	t.replaceObject(key, current, next)
 	return wire.NameResult_STATUS_OK
 }
 
@@ -246,6 +261,7 @@ func isSameVersion(current, next *wire.ObjectRecord) bool {
 	expected := proto.CloneOf(current)
 	expected.Reference, expected.EarlierModifiedMs = next.Reference, next.EarlierModifiedMs
 	expected.UploadId, expected.CompletionDigest = next.UploadId, next.CompletionDigest
+	expected.VersionId, expected.CurrentSinceMs = next.VersionId, next.CurrentSinceMs
 	return proto.Equal(expected, next)
 }
 
@@ -271,8 +287,7 @@ func (t *shardTransaction) readObject(key []byte) *wire.ObjectRecord {
 }
 
 // replaceObject changes the value of key from current to next. Either may be nil.
-func (t *shardTransaction) replaceObject(key []byte, current, next *wire.ObjectRecord, result *wire.NameResult) {
-	t.releaseReference(current, result)
+func (t *shardTransaction) replaceObject(key []byte, current, next *wire.ObjectRecord) {
 	if next != nil {
 		t.write(key, next)
 		t.write(makeIDKey(prefixNamed, next.Reference), &wire.Empty{})
@@ -295,7 +310,8 @@ func (t *shardTransaction) removeParts(uploadID string, result *wire.NameResult)
 		for index, key := range page.Keys {
 			part := &wire.ObjectRecord{}
 			t.fail(proto.Unmarshal(page.Values[index], part))
-			t.replaceObject(key, part, nil, result)
+			t.releaseReference(part, result)
+			t.remove(key)
 		}
 		isTruncated = page.IsTruncated
 	}

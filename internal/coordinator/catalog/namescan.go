@@ -62,7 +62,7 @@ func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.Scan
 			break
 		}
 		key, value := bytes.Clone(iterator.Key()), []byte(nil)
-		// In the table of uploads, an upload ID follows the object's key.
+		// In the tables of uploads and versions, an ID follows the object's key.
 		field, _, _ := bytes.Cut(key[len(request.Prefix):], []byte{0})
 		if index := bytes.Index(field, request.Delimiter); index >= 0 && len(request.Delimiter) > 0 {
 			key = key[:len(request.Prefix)+index+len(request.Delimiter)]

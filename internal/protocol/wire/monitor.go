@@ -30,6 +30,8 @@ func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
 		total.MaxCountedCopies = max(total.MaxCountedCopies, shard.MaxCountedCopies)
 		total.FileCount += shard.FileCount
 		total.FileBytes += shard.FileBytes
+		total.VersionCount += shard.VersionCount
+		total.VersionBytes += shard.VersionBytes
 		total.SealedBytes += shard.SealedBytes
 		total.VolumeCount += shard.VolumeCount
 		total.CountedCopies += shard.CountedCopies

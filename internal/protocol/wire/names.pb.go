@@ -30,6 +30,12 @@ const (
 	NameTable_NAME_TABLE_UNSPECIFIED NameTable = 0
 	// Bucket -> BucketRecord.
 	NameTable_NAME_TABLE_BUCKETS NameTable = 66
+	// Bucket, NUL, key -> ObjectRecord. The retained version of each key whose latest change was that version's delete.
+	NameTable_NAME_TABLE_DELETED NameTable = 68
+	// File ID, reference -> VersionName, for every retained version.
+	NameTable_NAME_TABLE_FILE_VERSIONS NameTable = 70
+	// Bucket, NUL, key, NUL, complement of the version ID in 8 bytes -> ObjectRecord. A key's latest version is its first.
+	NameTable_NAME_TABLE_VERSIONS NameTable = 72
 	// The table's byte alone -> ChangeLog.
 	NameTable_NAME_TABLE_CHANGE_LOG NameTable = 76
 	// Bucket, NUL, key -> ObjectRecord.
@@ -49,6 +55,9 @@ var (
 	NameTable_name = map[int32]string{
 		0:  "NAME_TABLE_UNSPECIFIED",
 		66: "NAME_TABLE_BUCKETS",
+		68: "NAME_TABLE_DELETED",
+		70: "NAME_TABLE_FILE_VERSIONS",
+		72: "NAME_TABLE_VERSIONS",
 		76: "NAME_TABLE_CHANGE_LOG",
 		79: "NAME_TABLE_OBJECTS",
 		80: "NAME_TABLE_PARTS",
@@ -57,14 +66,17 @@ var (
 		86: "NAME_TABLE_UNCONFIRMED",
 	}
 	NameTable_value = map[string]int32{
-		"NAME_TABLE_UNSPECIFIED": 0,
-		"NAME_TABLE_BUCKETS":     66,
-		"NAME_TABLE_CHANGE_LOG":  76,
-		"NAME_TABLE_OBJECTS":     79,
-		"NAME_TABLE_PARTS":       80,
-		"NAME_TABLE_RELEASED":    82,
-		"NAME_TABLE_UPLOADS":     85,
-		"NAME_TABLE_UNCONFIRMED": 86,
+		"NAME_TABLE_UNSPECIFIED":   0,
+		"NAME_TABLE_BUCKETS":       66,
+		"NAME_TABLE_DELETED":       68,
+		"NAME_TABLE_FILE_VERSIONS": 70,
+		"NAME_TABLE_VERSIONS":      72,
+		"NAME_TABLE_CHANGE_LOG":    76,
+		"NAME_TABLE_OBJECTS":       79,
+		"NAME_TABLE_PARTS":         80,
+		"NAME_TABLE_RELEASED":      82,
+		"NAME_TABLE_UPLOADS":       85,
+		"NAME_TABLE_UNCONFIRMED":   86,
 	}
 )
 
@@ -222,21 +234,23 @@ const (
 	NameResult_STATUS_OVERTAKEN NameResult_Status = 8
 	// Another change of the key began after silent_since_ms. The gateway may probe its client and send the next attempt.
 	NameResult_STATUS_CHANGED_IN_SILENCE NameResult_Status = 9
+	NameResult_STATUS_NO_VERSION         NameResult_Status = 10
 )
 
 // Enum value maps for NameResult_Status.
 var (
 	NameResult_Status_name = map[int32]string{
-		0: "STATUS_OK",
-		1: "STATUS_BUCKET_INACTIVE",
-		2: "STATUS_BUCKET_NOT_EMPTY",
-		3: "STATUS_NO_OBJECT",
-		4: "STATUS_NO_UPLOAD",
-		5: "STATUS_NO_FILE",
-		6: "STATUS_CONDITION_FAILED",
-		7: "STATUS_EXPIRED",
-		8: "STATUS_OVERTAKEN",
-		9: "STATUS_CHANGED_IN_SILENCE",
+		0:  "STATUS_OK",
+		1:  "STATUS_BUCKET_INACTIVE",
+		2:  "STATUS_BUCKET_NOT_EMPTY",
+		3:  "STATUS_NO_OBJECT",
+		4:  "STATUS_NO_UPLOAD",
+		5:  "STATUS_NO_FILE",
+		6:  "STATUS_CONDITION_FAILED",
+		7:  "STATUS_EXPIRED",
+		8:  "STATUS_OVERTAKEN",
+		9:  "STATUS_CHANGED_IN_SILENCE",
+		10: "STATUS_NO_VERSION",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":                 0,
@@ -249,6 +263,7 @@ var (
 		"STATUS_EXPIRED":            7,
 		"STATUS_OVERTAKEN":          8,
 		"STATUS_CHANGED_IN_SILENCE": 9,
+		"STATUS_NO_VERSION":         10,
 	}
 )
 
@@ -447,7 +462,14 @@ type ObjectRecord struct {
 	// Set for a part that was copied from the upload's own key, if the upload sets no header that the source lacks.
 	IsSelfCopy bool `protobuf:"varint,15,opt,name=is_self_copy,json=isSelfCopy,proto3" json:"is_self_copy,omitempty"`
 	// The time of the commit, if the key had an earlier version and that time is in a later second than modified_ms.
-	CommittedMs   int64 `protobuf:"varint,16,opt,name=committed_ms,json=committedMs,proto3" json:"committed_ms,omitempty"`
+	CommittedMs int64 `protobuf:"varint,16,opt,name=committed_ms,json=committedMs,proto3" json:"committed_ms,omitempty"`
+	// Increases with each version of a key, and stays when the version is retained or replaced by an equivalent one. The shard
+	// sets this field and the next two. All are absent in a part, and the first two in an object of an earlier release.
+	VersionId uint64 `protobuf:"fixed64,150,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The leader's Unix time when the version became current.
+	CurrentSinceMs int64 `protobuf:"varint,151,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
+	// Set only in a retained version.
+	Retention     *VersionRetention `protobuf:"bytes,152,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +614,27 @@ func (x *ObjectRecord) GetCommittedMs() int64 {
 		return x.CommittedMs
 	}
 	return 0
+}
+
+func (x *ObjectRecord) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+func (x *ObjectRecord) GetCurrentSinceMs() int64 {
+	if x != nil {
+		return x.CurrentSinceMs
+	}
+	return 0
+}
+
+func (x *ObjectRecord) GetRetention() *VersionRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
@@ -858,6 +901,8 @@ type NameCommand struct {
 	//	*NameCommand_AbortReferences
 	//	*NameCommand_SettleReferences
 	//	*NameCommand_CancelChange
+	//	*NameCommand_PurgeVersions
+	//	*NameCommand_ExpireVersions
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -954,6 +999,24 @@ func (x *NameCommand) GetCancelChange() *FileReference {
 	return nil
 }
 
+func (x *NameCommand) GetPurgeVersions() *PurgeVersions {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_PurgeVersions); ok {
+			return x.PurgeVersions
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetExpireVersions() *ExpireVersions {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_ExpireVersions); ok {
+			return x.ExpireVersions
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -985,6 +1048,14 @@ type NameCommand_CancelChange struct {
 	CancelChange *FileReference `protobuf:"bytes,6,opt,name=cancel_change,json=cancelChange,proto3,oneof"`
 }
 
+type NameCommand_PurgeVersions struct {
+	PurgeVersions *PurgeVersions `protobuf:"bytes,150,opt,name=purge_versions,json=purgeVersions,proto3,oneof"`
+}
+
+type NameCommand_ExpireVersions struct {
+	ExpireVersions *ExpireVersions `protobuf:"bytes,151,opt,name=expire_versions,json=expireVersions,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -996,6 +1067,10 @@ func (*NameCommand_AbortReferences) isNameCommand_Command() {}
 func (*NameCommand_SettleReferences) isNameCommand_Command() {}
 
 func (*NameCommand_CancelChange) isNameCommand_Command() {}
+
+func (*NameCommand_PurgeVersions) isNameCommand_Command() {}
+
+func (*NameCommand_ExpireVersions) isNameCommand_Command() {}
 
 // SetBucket replaces an older version. Only an active version is accepted while the shard has names in the bucket.
 type SetBucket struct {
@@ -1096,7 +1171,15 @@ type ChangeName struct {
 	// It needs fence_sequence.
 	SilentSinceMs int64 `protobuf:"varint,15,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// The leader's clock just before it proposes the change. The leader sets it in a change with fence_sequence.
-	ProposedMs    int64 `protobuf:"varint,16,opt,name=proposed_ms,json=proposedMs,proto3" json:"proposed_ms,omitempty"`
+	ProposedMs int64 `protobuf:"varint,16,opt,name=proposed_ms,json=proposedMs,proto3" json:"proposed_ms,omitempty"`
+	// How long the object that the change ends is retained. Without it, as in the logs of earlier releases, the shard
+	// applies none of the rules of versions. It needs fence_sequence.
+	RetentionMs *int64 `protobuf:"varint,150,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	// The leader's reading of the retention clock when it sets proposed_ms.
+	ClockMs int64 `protobuf:"varint,151,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// For a delete: also purges the key's retained versions, even if the bucket does not exist.
+	IsPurge       bool             `protobuf:"varint,152,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
+	Restored      *RestoredVersion `protobuf:"bytes,153,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1324,34 @@ func (x *ChangeName) GetProposedMs() int64 {
 		return x.ProposedMs
 	}
 	return 0
+}
+
+func (x *ChangeName) GetRetentionMs() int64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
+func (x *ChangeName) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *ChangeName) GetIsPurge() bool {
+	if x != nil {
+		return x.IsPurge
+	}
+	return false
+}
+
+func (x *ChangeName) GetRestored() *RestoredVersion {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
 }
 
 // LeaderTime is a reading of a leader's monotonic clock.
@@ -1636,7 +1747,7 @@ type NameResult struct {
 	Status NameResult_Status      `protobuf:"varint,1,opt,name=status,proto3,enum=holdfast.wire.NameResult_Status" json:"status,omitempty"`
 	// The shard's version after SetBucket.
 	Bucket *BucketRecord `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	// The reference of a deleted object, from catalog version 3 also of a replaced one, or the result of AbortReferences.
+	// The released references of the objects and versions that the command ended, or the result of AbortReferences.
 	References []*FileReference `protobuf:"bytes,3,rep,name=references,proto3" json:"references,omitempty"`
 	// True when the change added to NAME_TABLE_RELEASED.
 	HasReleased bool `protobuf:"varint,4,opt,name=has_released,json=hasReleased,proto3" json:"has_released,omitempty"`
@@ -1653,6 +1764,10 @@ type NameResult struct {
 	SourceReference []byte `protobuf:"bytes,10,opt,name=source_reference,json=sourceReference,proto3" json:"source_reference,omitempty"`
 	// With is_repeated, the object that the earlier attempt wrote. A copy's source may have changed since.
 	Object *ObjectRecord `protobuf:"bytes,11,opt,name=object,proto3" json:"object,omitempty"`
+	// Set if a purge has left versions, because one command removes a bounded number. Their IDs are at most this.
+	UnpurgedVersionId *uint64 `protobuf:"fixed64,150,opt,name=unpurged_version_id,json=unpurgedVersionId,proto3,oneof" json:"unpurged_version_id,omitempty"`
+	// That of the object that a put has committed.
+	VersionId uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1766,6 +1881,20 @@ func (x *NameResult) GetObject() *ObjectRecord {
 	return nil
 }
 
+func (x *NameResult) GetUnpurgedVersionId() uint64 {
+	if x != nil && x.UnpurgedVersionId != nil {
+		return *x.UnpurgedVersionId
+	}
+	return 0
+}
+
+func (x *NameResult) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
 func (x *NameResult) GetMayLackNames() bool {
 	if x != nil {
 		return x.MayLackNames
@@ -1839,7 +1968,9 @@ type GetNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Each key starts with its NameTable.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A request key to look up in the ChangeLog, or empty.
+	RequestKey    []byte `protobuf:"bytes,150,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1888,6 +2019,13 @@ func (x *GetNamesRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *GetNamesRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
 type GetNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded record for each key; empty when there is none.
@@ -1898,6 +2036,8 @@ type GetNamesResponse struct {
 	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// The version of the coordinator's directory. A gateway checks a change's credential against one that is as new.
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// True if an attempt with request_key has its final result.
+	IsRequestRecorded bool `protobuf:"varint,150,opt,name=is_request_recorded,json=isRequestRecorded,proto3" json:"is_request_recorded,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1960,6 +2100,13 @@ func (x *GetNamesResponse) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *GetNamesResponse) GetIsRequestRecorded() bool {
+	if x != nil {
+		return x.IsRequestRecorded
+	}
+	return false
 }
 
 func (x *GetNamesResponse) GetMayLackNames() bool {
@@ -2380,7 +2527,7 @@ var File_wire_names_proto protoreflect.FileDescriptor
 
 const file_wire_names_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/names.proto\x12\rholdfast.wire\"\xcf\x02\n" +
+	"\x10wire/names.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xcf\x02\n" +
 	"\fBucketRecord\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.holdfast.wire.BucketRecord.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2397,7 +2544,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eBucketSettings\x12\x1f\n" +
 	"\vpublic_read\x18\x01 \x01(\bR\n" +
 	"publicRead\x12\x1a\n" +
-	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xb6\x04\n" +
+	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xc1\x05\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -2419,7 +2566,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x13earlier_modified_ms\x18\x0e \x01(\x03R\x11earlierModifiedMs\x12 \n" +
 	"\fis_self_copy\x18\x0f \x01(\bR\n" +
 	"isSelfCopy\x12!\n" +
-	"\fcommitted_ms\x18\x10 \x01(\x03R\vcommittedMs\"8\n" +
+	"\fcommitted_ms\x18\x10 \x01(\x03R\vcommittedMs\x12\x1e\n" +
+	"\n" +
+	"version_id\x18\x96\x01 \x01(\x06R\tversionId\x12)\n" +
+	"\x10current_since_ms\x18\x97\x01 \x01(\x03R\x0ecurrentSinceMs\x12>\n" +
+	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
@@ -2438,7 +2589,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xb8\x03\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xcb\x04\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -2447,14 +2598,16 @@ const file_wire_names_proto_rawDesc = "" +
 	"\radd_reference\x18\x03 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\faddReference\x12K\n" +
 	"\x10abort_references\x18\x04 \x01(\v2\x1e.holdfast.wire.AbortReferencesH\x00R\x0fabortReferences\x12N\n" +
 	"\x11settle_references\x18\x05 \x01(\v2\x1f.holdfast.wire.SettleReferencesH\x00R\x10settleReferences\x12C\n" +
-	"\rcancel_change\x18\x06 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\fcancelChangeB\t\n" +
+	"\rcancel_change\x18\x06 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\fcancelChange\x12F\n" +
+	"\x0epurge_versions\x18\x96\x01 \x01(\v2\x1c.holdfast.wire.PurgeVersionsH\x00R\rpurgeVersions\x12I\n" +
+	"\x0fexpire_versions\x18\x97\x01 \x01(\v2\x1d.holdfast.wire.ExpireVersionsH\x00R\x0eexpireVersionsB\t\n" +
 	"\acommand\"\xb0\x01\n" +
 	"\tSetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x98\x06\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc7\a\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2476,7 +2629,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"\bdeadline\x18\x0e \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12&\n" +
 	"\x0fsilent_since_ms\x18\x0f \x01(\x03R\rsilentSinceMs\x12\x1f\n" +
 	"\vproposed_ms\x18\x10 \x01(\x03R\n" +
-	"proposedMs\"}\n" +
+	"proposedMs\x12'\n" +
+	"\fretention_ms\x18\x96\x01 \x01(\x03H\x01R\vretentionMs\x88\x01\x01\x12\x1a\n" +
+	"\bclock_ms\x18\x97\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
+	"\bis_purge\x18\x98\x01 \x01(\bR\aisPurge\x12;\n" +
+	"\brestored\x18\x99\x01 \x01(\v2\x1e.holdfast.wire.RestoredVersionR\brestored\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2484,7 +2641,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12KIND_CREATE_UPLOAD\x10\x03\x12\x11\n" +
 	"\rKIND_PUT_PART\x10\x04\x12\x15\n" +
 	"\x11KIND_ABORT_UPLOAD\x10\x05B\x11\n" +
-	"\x0f_fence_sequence\"D\n" +
+	"\x0f_fence_sequenceB\x0f\n" +
+	"\r_retention_ms\"D\n" +
 	"\n" +
 	"LeaderTime\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1d\n" +
@@ -2515,7 +2673,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x90\x06\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x95\a\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2533,8 +2691,11 @@ const file_wire_names_proto_rawDesc = "" +
 	"modifiedMs\x12)\n" +
 	"\x10source_reference\x18\n" +
 	" \x01(\fR\x0fsourceReference\x123\n" +
-	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xf6\x01\n" +
+	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x124\n" +
+	"\x13unpurged_version_id\x18\x96\x01 \x01(\x06H\x00R\x11unpurgedVersionId\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"version_id\x18\x97\x01 \x01(\x06R\tversionId\x12$\n" +
+	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8d\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2545,20 +2706,26 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x17STATUS_CONDITION_FAILED\x10\x06\x12\x12\n" +
 	"\x0eSTATUS_EXPIRED\x10\a\x12\x14\n" +
 	"\x10STATUS_OVERTAKEN\x10\b\x12\x1d\n" +
-	"\x19STATUS_CHANGED_IN_SILENCE\x10\t\"{\n" +
+	"\x19STATUS_CHANGED_IN_SILENCE\x10\t\x12\x15\n" +
+	"\x11STATUS_NO_VERSION\x10\n" +
+	"B\x16\n" +
+	"\x14_unpurged_version_id\"{\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\x12\x1b\n" +
-	"\tis_repair\x18\x14 \x01(\bR\bisRepair\";\n" +
+	"\tis_repair\x18\x14 \x01(\bR\bisRepair\"]\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xec\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12 \n" +
+	"\vrequest_key\x18\x96\x01 \x01(\fR\n" +
+	"requestKey\"\x9d\x02\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12/\n" +
+	"\x13is_request_recorded\x18\x96\x01 \x01(\bR\x11isRequestRecorded\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xb1\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -2589,10 +2756,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\blease_ms\x18\x04 \x01(\x03R\aleaseMs\"7\n" +
 	"\vRevokedName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key*\xd5\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key*\xa4\x02\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12NAME_TABLE_BUCKETS\x10B\x12\x19\n" +
+	"\x12NAME_TABLE_BUCKETS\x10B\x12\x16\n" +
+	"\x12NAME_TABLE_DELETED\x10D\x12\x1c\n" +
+	"\x18NAME_TABLE_FILE_VERSIONS\x10F\x12\x17\n" +
+	"\x13NAME_TABLE_VERSIONS\x10H\x12\x19\n" +
 	"\x15NAME_TABLE_CHANGE_LOG\x10L\x12\x16\n" +
 	"\x12NAME_TABLE_OBJECTS\x10O\x12\x14\n" +
 	"\x10NAME_TABLE_PARTS\x10P\x12\x17\n" +
@@ -2645,46 +2815,54 @@ var file_wire_names_proto_goTypes = []any{
 	(*WatchNamesRequest)(nil),  // 27: holdfast.wire.WatchNamesRequest
 	(*WatchNamesResponse)(nil), // 28: holdfast.wire.WatchNamesResponse
 	(*RevokedName)(nil),        // 29: holdfast.wire.RevokedName
+	(*VersionRetention)(nil),   // 30: holdfast.wire.VersionRetention
+	(*PurgeVersions)(nil),      // 31: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),     // 32: holdfast.wire.ExpireVersions
+	(*RestoredVersion)(nil),    // 33: holdfast.wire.RestoredVersion
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
 	5,  // 1: holdfast.wire.BucketRecord.settings:type_name -> holdfast.wire.BucketSettings
 	7,  // 2: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	8,  // 3: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	7,  // 4: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	8,  // 5: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	12, // 6: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	13, // 7: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
-	10, // 8: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	18, // 9: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	19, // 10: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
-	10, // 11: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	4,  // 12: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	14, // 13: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 14: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	6,  // 15: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	9,  // 16: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	17, // 17: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	14, // 18: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	10, // 19: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	10, // 20: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	10, // 21: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	10, // 22: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 23: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 24: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	10, // 25: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	6,  // 26: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 27: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	26, // 28: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	14, // 29: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	26, // 30: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	26, // 31: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	29, // 32: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 4: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	7,  // 5: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	8,  // 6: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	12, // 7: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	13, // 8: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	10, // 9: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
+	18, // 10: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	19, // 11: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	10, // 12: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
+	31, // 13: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	32, // 14: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	4,  // 15: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	14, // 16: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 17: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	6,  // 18: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	9,  // 19: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	17, // 20: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	14, // 21: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	33, // 22: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	10, // 23: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	10, // 24: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	10, // 25: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	10, // 26: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 27: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 28: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	10, // 29: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	6,  // 30: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 31: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	26, // 32: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	14, // 33: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	26, // 34: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	26, // 35: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	29, // 36: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2692,6 +2870,7 @@ func file_wire_names_proto_init() {
 	if File_wire_names_proto != nil {
 		return
 	}
+	file_wire_versions_proto_init()
 	file_wire_names_proto_msgTypes[7].OneofWrappers = []any{
 		(*NameCommand_SetBucket)(nil),
 		(*NameCommand_ChangeName)(nil),
@@ -2699,8 +2878,11 @@ func file_wire_names_proto_init() {
 		(*NameCommand_AbortReferences)(nil),
 		(*NameCommand_SettleReferences)(nil),
 		(*NameCommand_CancelChange)(nil),
+		(*NameCommand_PurgeVersions)(nil),
+		(*NameCommand_ExpireVersions)(nil),
 	}
 	file_wire_names_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

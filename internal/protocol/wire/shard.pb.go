@@ -1484,7 +1484,7 @@ type ListCopiesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Found  bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	Copies []*Copy                `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
-	// The references of names and parts, which refuse a delete by hash.
+	// The references of names, retained versions and parts, which refuse a delete by hash.
 	NameCount     uint64 `protobuf:"varint,20,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1682,7 +1682,10 @@ type ShardStatus struct {
 	// Churn groups that have an online peer which accepts copies.
 	ChurnGroupsAccepting int64 `protobuf:"varint,31,opt,name=churn_groups_accepting,json=churnGroupsAccepting,proto3" json:"churn_groups_accepting,omitempty"`
 	// Sum of the files' plaintext sizes, each counted once.
-	FileBytes     int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	FileBytes int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// The retained versions of the shard's names, and the sum of their sizes.
+	VersionCount  int64 `protobuf:"varint,150,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	VersionBytes  int64 `protobuf:"varint,151,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,6 +1828,20 @@ func (x *ShardStatus) GetChurnGroupsAccepting() int64 {
 func (x *ShardStatus) GetFileBytes() int64 {
 	if x != nil {
 		return x.FileBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetVersionCount() int64 {
+	if x != nil {
+		return x.VersionCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetVersionBytes() int64 {
+	if x != nil {
+		return x.VersionBytes
 	}
 	return 0
 }
@@ -1982,7 +1999,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb4\x05\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x80\x06\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -2003,7 +2020,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x124\n" +
 	"\x16churn_groups_accepting\x18\x1f \x01(\x03R\x14churnGroupsAccepting\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\x1e \x01(\x03R\tfileBytesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"file_bytes\x18\x1e \x01(\x03R\tfileBytes\x12$\n" +
+	"\rversion_count\x18\x96\x01 \x01(\x03R\fversionCount\x12$\n" +
+	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once

@@ -182,7 +182,8 @@ type ShardMeta struct {
 	// The counter of the first volume that the current term may create, or zero if the term began before catalog version 3.
 	FirstVolumeCounter uint64 `protobuf:"varint,62,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
 	// generation_base after the last restore and its first term. It is zero without a restore, or after one by an earlier release.
-	EpochBase     uint64 `protobuf:"varint,63,opt,name=epoch_base,json=epochBase,proto3" json:"epoch_base,omitempty"`
+	EpochBase     uint64             `protobuf:"varint,63,opt,name=epoch_base,json=epochBase,proto3" json:"epoch_base,omitempty"`
+	Versions      *wire.VersionState `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +335,13 @@ func (x *ShardMeta) GetEpochBase() uint64 {
 		return x.EpochBase
 	}
 	return 0
+}
+
+func (x *ShardMeta) GetVersions() *wire.VersionState {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // HashDeleteRecord has the fields of ShardMeta at a file's last delete by hash, which order it among lost uploads.
@@ -2227,7 +2235,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\"\x9e\x05\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xd8\x05\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2247,7 +2255,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\x120\n" +
 	"\x14first_volume_counter\x18> \x01(\x04R\x12firstVolumeCounter\x12\x1d\n" +
 	"\n" +
-	"epoch_base\x18? \x01(\x04R\tepochBase\"~\n" +
+	"epoch_base\x18? \x01(\x04R\tepochBase\x128\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
@@ -2475,49 +2484,51 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
 	nil,                                 // 22: holdfast.catalog.CopyUpdate.MarksEntry
 	(*wire.ShardHistory)(nil),           // 23: holdfast.wire.ShardHistory
-	(*wire.RecoverVolumeRequest)(nil),   // 24: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 25: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 26: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 27: holdfast.wire.GenerationRequest
-	(*wire.FileVersion)(nil),            // 28: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 29: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 30: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 31: holdfast.wire.Observation
+	(*wire.VersionState)(nil),           // 24: holdfast.wire.VersionState
+	(*wire.RecoverVolumeRequest)(nil),   // 25: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 26: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 27: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 28: holdfast.wire.GenerationRequest
+	(*wire.FileVersion)(nil),            // 29: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 30: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 31: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 32: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
-	0,  // 1: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	4,  // 2: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	6,  // 3: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	9,  // 4: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	10, // 5: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	11, // 6: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	12, // 7: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	13, // 8: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	14, // 9: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	17, // 10: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	24, // 11: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	25, // 12: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	26, // 13: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	8,  // 14: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	15, // 15: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	16, // 16: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	27, // 17: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	7,  // 18: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	28, // 19: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	28, // 20: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 21: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 22: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 23: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	29, // 24: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	30, // 25: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 26: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	31, // 27: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
+	0,  // 2: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	4,  // 3: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	6,  // 4: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	9,  // 5: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	10, // 6: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	11, // 7: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	12, // 8: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	13, // 9: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	14, // 10: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	17, // 11: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	25, // 12: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	26, // 13: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	27, // 14: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	8,  // 15: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	15, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	16, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	28, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	7,  // 19: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	29, // 20: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	29, // 21: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 22: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 23: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 24: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	30, // 25: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	31, // 26: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 27: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	32, // 28: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }

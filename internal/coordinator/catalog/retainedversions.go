@@ -1,0 +1,159 @@
+package catalog
+
+// Retained versions. A version keeps the reference that it had as an object, so its file's shard sees no change, and the
+// sweep finds the reference in use. Only purgeVersion releases it. No version becomes an object again: an undelete is a
+// put with a reference of its own.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const prefixExpiry = 'E' // expiry on the retention clock in ms, reference -> wire.VersionName
+
+// maxPurgedVersions bounds the versions that one purge of a key, or one ExpireVersions, removes.
+const maxPurgedVersions = 256
+
+func makeExpiryKey(version *wire.ObjectRecord) []byte {
+	return slices.Concat(makeKey(prefixExpiry, uint64(version.Retention.ExpiryClockMs)), version.Reference)
+}
+
+func makeFileVersionKey(version *wire.ObjectRecord) []byte {
+	return slices.Concat(wire.MakeNameKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS), version.FileId, version.Reference)
+}
+
+func makeDeletedKey(bucket, key string) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_DELETED, bucket, key)
+}
+
+// raiseRetentionClock returns the shard's state, which it creates if needed.
+func (t *shardTransaction) raiseRetentionClock(clockMs int64) *wire.VersionState {
+	if t.meta.Versions == nil {
+		t.meta.Versions = &wire.VersionState{}
+	}
+	t.meta.Versions.ClockMs = max(t.meta.Versions.ClockMs, clockMs)
+	return t.meta.Versions
+}
+
+// updateVersions applies the rules of versions to a change that replaces current, which may be nil. It reports whether
+// it has retained current, whose reference then stays in use.
+func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire.ObjectRecord, result *wire.NameResult) (isRetained bool) {
+	if change.RetentionMs == nil || !change.IsObjectChange() {
+		return false
+	}
+	state, next := t.raiseRetentionClock(change.ClockMs), change.Object
+	switch {
+	case change.IsPurge:
+		t.purgeKey(change, result)
+		return false
+	case current.IsEquivalent(next):
+		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
+		return false
+	case next != nil:
+		// With the time in it, an ID is not issued again after the restore of a backup.
+		state.LastVersionId = max(state.LastVersionId+1, uint64(max(change.ProposedMs, 0))<<16)
+		next.VersionId, next.CurrentSinceMs, result.VersionId = state.LastVersionId, change.ProposedMs, state.LastVersionId
+		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
+			t.remove(deletedKey)
+		}
+	}
+	if current == nil || *change.RetentionMs <= 0 {
+		return false
+	}
+	t.retainVersion(change, current)
+	return true
+}
+
+func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.ObjectRecord) {
+	state, name := t.meta.Versions, &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
+	expiryMs := state.ClockMs + *change.RetentionMs
+	version.Retention = &wire.VersionRetention{
+		EndedMs: change.ProposedMs, IsDeleted: change.Object == nil, RetentionMs: *change.RetentionMs, ExpiryClockMs: expiryMs,
+	}
+	t.write(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), version)
+	t.write(makeExpiryKey(version), name)
+	t.write(makeFileVersionKey(version), name)
+	if version.Retention.IsDeleted {
+		t.write(makeDeletedKey(name.Bucket, name.Key), version)
+	}
+	if state.Count == 0 || expiryMs < state.NextExpiryClockMs {
+		state.NextExpiryClockMs = expiryMs
+	}
+	state.Count++
+	state.Bytes += version.Size
+}
+
+// hasRestoredVersion reports whether the condition of wire.RestoredVersion holds, or change has none.
+func (t *shardTransaction) hasRestoredVersion(change *wire.ChangeName) bool {
+	if change.Restored == nil {
+		return true
+	}
+	key := wire.MakeVersionKey(change.Bucket, change.Key, change.Restored.VersionId)
+	if !change.Restored.IsLatest {
+		return t.readObject(key) != nil
+	}
+	latest := t.scanNames(wire.MakeVersionPrefix(change.Bucket, change.Key), 1).Keys
+	return len(latest) > 0 && slices.Equal(latest[0], key)
+}
+
+// purgeKey purges the latest maxPurgedVersions of a change's key.
+func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameResult) {
+	prefix := wire.MakeVersionPrefix(change.Bucket, change.Key)
+	page, name := t.scanNames(prefix, maxPurgedVersions), &wire.VersionName{Bucket: change.Bucket, Key: change.Key}
+	for _, key := range page.Keys {
+		name.VersionId = ^binary.BigEndian.Uint64(key[len(prefix):])
+		t.purgeVersion(name, result)
+	}
+	if page.IsTruncated {
+		result.UnpurgedVersionId = new(name.VersionId - 1)
+	}
+}
+
+// purgeVersion does nothing if the version is not retained.
+func (t *shardTransaction) purgeVersion(name *wire.VersionName, result *wire.NameResult) {
+	key, deletedKey := wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), makeDeletedKey(name.Bucket, name.Key)
+	version := t.readObject(key)
+	if version == nil {
+		return
+	}
+	t.remove(key)
+	t.remove(makeExpiryKey(version))
+	t.remove(makeFileVersionKey(version))
+	if deleted := t.readObject(deletedKey); deleted != nil && deleted.VersionId == version.VersionId {
+		t.remove(deletedKey)
+	}
+	t.meta.Versions.Count--
+	t.meta.Versions.Bytes -= version.Size
+	t.releaseReference(version, result)
+	result.References = append(result.References, &wire.FileReference{FileId: version.FileId, Reference: version.Reference})
+}
+
+func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult) {
+	state := t.raiseRetentionClock(clockMs)
+	// The lower bound skips the storage engine's tombstones of the versions that expired earlier.
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{
+		LowerBound: makeKey(prefixExpiry, uint64(state.NextExpiryClockMs)), UpperBound: makeKey(prefixExpiry + 1),
+	})
+	if t.fail(err); err != nil {
+		return
+	}
+	var expired []*wire.VersionName
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		state.NextExpiryClockMs = int64(binary.BigEndian.Uint64(iterator.Key()[1:]))
+		if state.NextExpiryClockMs > state.ClockMs || len(expired) == maxPurgedVersions {
+			break
+		}
+		name := &wire.VersionName{}
+		t.fail(proto.Unmarshal(iterator.Value(), name))
+		expired = append(expired, name)
+	}
+	t.fail(iterator.Close())
+	for _, name := range expired {
+		t.purgeVersion(name, result)
+	}
+}

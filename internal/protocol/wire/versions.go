@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// ReleaseReferences asks a gateway to remove a shard's released references from their files.
+var ReleaseReferences = link.Method[ShardRequest, Empty]{ID: 400, Name: "ReleaseReferences"}
+
+const versionIDDigits = 16
+
+// FormatVersionID returns the form of ObjectRecord.VersionId that clients see. It sorts as the number does.
+func FormatVersionID(id uint64) string { return fmt.Sprintf("%0*x", versionIDDigits, id) }
+
+// ParseVersionID is the inverse of FormatVersionID, and also accepts upper case.
+func ParseVersionID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) != versionIDDigits {
+		return 0, fmt.Errorf("version is %.40q; expected %d hexadecimal digits", text, versionIDDigits)
+	}
+	return id, nil
+}
+
+// MakeVersionPrefix returns the prefix of a key's retained versions.
+func MakeVersionPrefix(bucket, key string) []byte {
+	return MakeNameKey(NameTable_NAME_TABLE_VERSIONS, bucket, key, "")
+}
+
+// MakeVersionKey returns a key of NAME_TABLE_VERSIONS.
+func MakeVersionKey(bucket, key string, versionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(MakeVersionPrefix(bucket, key), ^versionID)
+}
+
+// IsEquivalent reports whether both objects exist and have equal content and headers, so that replacing one by the other
+// loses nothing. The catalog's state machine calls it, so stored logs need its result to stay as it is.
+func (o *ObjectRecord) IsEquivalent(other *ObjectRecord) bool {
+	return o != nil && other != nil && bytes.Equal(o.Sha256, other.Sha256) && o.hasHeaders(other.Headers) && other.hasHeaders(o.Headers)
+}
+
+func (o *ObjectRecord) hasHeaders(headers []*ObjectHeader) bool {
+	for _, header := range headers {
+		if !slices.ContainsFunc(o.Headers, func(own *ObjectHeader) bool { return own.Name == header.Name && bytes.Equal(own.Value, header.Value) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetStartMs returns the Unix time at which the version became current. For an object of an earlier release it may be too early.
+func (o *ObjectRecord) GetStartMs() int64 {
+	if o.CurrentSinceMs != 0 {
+		return o.CurrentSinceMs
+	}
+	return max(o.ModifiedMs, o.CommittedMs)
+}
+
+// WasCurrentAt reports whether an object or retained version was its key's current version at a Unix time.
+func (o *ObjectRecord) WasCurrentAt(timeMs int64) bool {
+	return o.GetStartMs() <= timeMs && (o.Retention == nil || timeMs < o.Retention.EndedMs)
+}
