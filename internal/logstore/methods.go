@@ -1,0 +1,17 @@
+package logstore
+
+import (
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// The methods of a store. Method IDs 320 to 349 belong to this package.
+var (
+	FenceMethod        = link.Method[logstorepb.FenceRequest, logstorepb.Result]{ID: 320, Name: "LogFence"}
+	AppendMethod       = link.Method[logstorepb.AppendRequest, logstorepb.Result]{ID: 321, Name: "LogAppend"}
+	ConfirmMethod      = link.Method[logstorepb.ConfirmRequest, logstorepb.Result]{ID: 322, Name: "LogConfirm"}
+	InstallMethod      = link.Method[logstorepb.InstallRequest, logstorepb.Result]{ID: 323, Name: "LogInstall"}
+	ReportMethod       = link.Method[logstorepb.ReportRequest, logstorepb.ReportResponse]{ID: 324, Name: "LogReport"}
+	ReadEntriesMethod  = link.Method[logstorepb.ReadEntriesRequest, logstorepb.ReadEntriesResponse]{ID: 325, Name: "LogReadEntries"}
+	ReadSnapshotMethod = link.Method[logstorepb.ReadSnapshotRequest, logstorepb.ReadSnapshotResponse]{ID: 326, Name: "LogReadSnapshot"}
+)
